@@ -27,7 +27,6 @@ type Capabilities struct {
 	Editor     Editor
 	Schemaless Schemaless
 	Yielder    Yielder
-	Elders     Elders
 
 	// These check what only the store can.
 	Holder     Holder
@@ -72,7 +71,6 @@ func Of(store Store) Side {
 	c.Trier, _ = store.(Trier)
 	c.Spooler, _ = store.(Spooler)
 	c.Holder, _ = store.(Holder)
-	c.Elders, _ = store.(Elders)
 	c.Loader, _ = store.(Loader)
 	c.Arranger, _ = store.(Arranger)
 	c.Indexer, _ = store.(Indexer)
