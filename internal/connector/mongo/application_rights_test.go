@@ -2,7 +2,6 @@ package mongo
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -59,16 +58,13 @@ func TestApplicationCannotReadAnAbortedCopy(t *testing.T) {
 	t.Parallel()
 	f := soleFixture(t, mongotest.Options{}).copying().copied()
 	f.ok(f.apply(f.put(account(1, 0, "x"))))
-	f.ok(f.side.Retire(f.ctx, false))
-	catalog, err := f.side.catalog(f.ctx)
-	f.ok(err)
-	var verdict error
-	for _, shelved := range abortedShelf.holding(catalog, "accounts") {
-		if f.entrances()[0].Collection(shelved.Name).FindOne(f.ctx, doc()).Err() == nil {
-			verdict = errors.New("the copy was read")
-		}
+	f.config.CopySpent = true
+	for range 2 {
+		f.ok(f.open().Retire(f.ctx, false))
+		f.wantShelved(abortedShelf, 0)
+		f.wantShelved(keptShelf, 0)
+		f.wantPlaceholder("after the abort", f.entrances()...)
 	}
-	knownbug.Expect(t, "a user with rights to the whole database reads an aborted copy", "was read", verdict)
 }
 
 func TestApplicationCannotDropTheFencesRecord(t *testing.T) {

@@ -260,6 +260,9 @@ func (s *Side) cleanUp(ctx context.Context, st *state) error {
 			return err
 		}
 	}
+	if err := s.dropSpentCopies(ctx, st); err != nil {
+		return err
+	}
 	if err := s.fence.completeAbort(ctx, st); err != nil {
 		return err
 	}
@@ -268,6 +271,11 @@ func (s *Side) cleanUp(ctx context.Context, st *state) error {
 	}
 	if st.released() {
 		if err := errors.Join(s.tidy(ctx, live), s.tidyDeparted(ctx, st)); err != nil {
+			return err
+		}
+	}
+	if live {
+		if err := inParallel(ctx, s.config.Tables, s.removeRetired); err != nil {
 			return err
 		}
 	}

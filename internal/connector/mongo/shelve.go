@@ -19,7 +19,7 @@ import (
 type shelf string
 
 const (
-	// abortedShelf has the copies that are known to be Tidemark's. The next copy of their table drops them.
+	// abortedShelf has the copies that are known to be Tidemark's. The abort drops those that are spent, and the next copy of their table the rest.
 	abortedShelf shelf = mapping.ReservedPrefix + "_aborted."
 	// keptShelf has the collections that may hold someone else's documents. Only the operator drops them.
 	keptShelf shelf = mapping.ReservedPrefix + "_kept."
@@ -148,8 +148,33 @@ func (d *database) moveTo(ctx context.Context, on shelf, c catalogEntry) error {
 	return nil
 }
 
+// dropSpentCopies takes an aborted migration's copies by way of the shelf, where a late drop can hit nothing else.
+func (s *Side) dropSpentCopies(ctx context.Context, st *state) error {
+	if !s.config.CopySpent || st.released() {
+		return nil
+	}
+	if err := s.shelve(ctx, st); err != nil {
+		return err
+	}
+	return s.dropShelvedIf(ctx, s.config.Tables, func() error {
+		v, err := s.view(ctx)
+		if err == nil && v.Migration != st.Migration {
+			return errOtherMigration
+		}
+		return err
+	})
+}
+
 // dropShelved drops the aborted copies of tables that are being copied anew.
 func (s *Side) dropShelved(ctx context.Context, tables []*record.Table) error {
+	return s.dropShelvedIf(ctx, tables, func() error { // This migration's own abort has shelved none of them.
+		_, err := s.currentView(ctx, scope{})
+		return err
+	})
+}
+
+// dropShelvedIf asks whether it may once it has listed the copies.
+func (s *Side) dropShelvedIf(ctx context.Context, tables []*record.Table, may func() error) error {
 	catalog, err := s.catalog(ctx)
 	if err != nil {
 		return err
@@ -161,8 +186,7 @@ func (s *Side) dropShelved(ctx context.Context, tables []*record.Table) error {
 	if len(stale) == 0 {
 		return nil
 	}
-	// This migration's own abort has shelved none of them.
-	if _, err := s.currentView(ctx, scope{}); err != nil {
+	if err := may(); err != nil {
 		return err
 	}
 	return inParallel(ctx, stale, func(ctx context.Context, c catalogEntry) error {

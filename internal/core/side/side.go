@@ -89,6 +89,8 @@ type Config struct {
 	DescribeMoved bool
 	// NeverRan tells Retire that the migration did not get past its start, so that a target may lift its fence.
 	NeverRan bool
+	// CopySpent tells Retire that nobody needs a standby's rows, so that a target which cannot keep them closed drops them.
+	CopySpent bool
 	// Aborted tells KeepFence that the migration has been aborted, whatever the store says, so that a target may close its copy for good.
 	Aborted bool
 	// Finished tells KeepFence that the migration has finished, whatever the store says, so that it only keeps users out.
