@@ -44,7 +44,7 @@ func (o *operator) startAndGetReady() {
 }
 
 func buildsIndexes(m message) bool {
-	return m.method == "MoveGates" && strings.HasSuffix(m.detail, " 4 false}")
+	return m.method == "MoveGates" && strings.HasSuffix(m.detail, " 4}")
 }
 
 // The oracle objects if a shard is copied again.

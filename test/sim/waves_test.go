@@ -111,6 +111,9 @@ func (w *waves) recoverInMigration(victim side.Role, state *plan.State) {
 		refused(w, api.Recopy, request, "has lost data")
 		refused(w, api.Finish, api.FinishRequest{}, "")
 		request.AcceptLoss = []string{string(victim)}
+	} else if victim == side.Source && w.kind == memside.BuiltIn && w.table == accounts { // It has the only copy of the other table.
+		refused(w, api.Recopy, request, "it alone serves the tables outside the migration")
+		request.AcceptLoss = []string{string(victim)}
 	}
 	w.require(w.holdsLatest(victim.Other(), w.table), "the %s has lost the last copy of %s", victim.Other(), w.table)
 	if want != "" {
