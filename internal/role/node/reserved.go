@@ -13,7 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/transport"
 )
 
-// ReservedFile, in a node's directory, lists the addresses at which browsers and curl send its cluster's token
+// ReservedFile is in a node's directory, and lists the addresses at which browsers and curl send its cluster's token
 // in clear. Each node keeps all of them bound, so that no other user can listen at that of a node which is down.
 const ReservedFile = "reserved"
 
