@@ -3,17 +3,19 @@ package schema
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/tidemark/tidemark/internal/base/private"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/migration"
 )
 
 // SpendCopy comes before an abort, and reports whether the target may drop its copy. As before
 // a recopy, it keeps the rows that are known to differ, and refuses over any greater loss.
+// A side that does not answer holds up no abort, and the copy then stays.
 func (f *Follower) SpendCopy(ctx context.Context, request api.AbortRequest) (spent bool, err error) {
 	state := f.term.Latest()
 	switch {
@@ -37,7 +39,8 @@ func (f *Follower) SpendCopy(ctx context.Context, request api.AbortRequest) (spe
 		err = f.spareLastCopies(ctx, now, s, api.RecopyRequest{AcceptLoss: request.AcceptLoss})
 	}
 	if _, refused := errors.AsType[*api.Refusal](err); err != nil && !refused {
-		err = refuseRecopy(side.Source, map[string]string{string(side.Source): fmt.Sprintf("it is not known whether the source has lost rows: %v", err)})
+		_, err = f.term.Apply(ctx, migration.Noted{Text: "the abort keeps the target's copy, since it is not known whether the source has lost rows: " + private.Withhold(err)})
+		return false, err
 	}
 	return err == nil, err
 }
