@@ -46,6 +46,28 @@ func TestTargetThatNoNodeCanOpenIsLeftOnceReplaysMissIsAudited(t *testing.T) {
 	m.wantRows("SELECT sum(bal) FROM acct", "(7)")
 }
 
+// A live source serves only once a control node has confirmed its run, which must not wait for the target.
+func TestSourceRestartsBeforeAndAfterItIsOpenedWithoutTheTarget(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	m.cutover()
+	m.set("acct", 1, bson.M{"bal": 7})
+	m.awaitTrue("bal = 7 FROM acct WHERE id = 1")
+	m.killTarget()
+	restartAll := func() {
+		m.onControlNodes((*local.Node).Kill)
+		m.pg.Kill()
+		m.ok(m.pg.Start(t.Context()))
+		m.onControlNodes((*local.Node).Start)
+		m.cli.AwaitStatus("open the target")
+	}
+	restartAll()
+	m.rollBackWithoutTarget()
+	m.sql("UPDATE acct SET bal = bal + 1 WHERE id = 1")
+	restartAll()
+	m.awaitOpenOnSource("UPDATE acct SET bal = bal + 1 WHERE id = 1")
+	m.wantRows("SELECT sum(bal) FROM acct", "(9)")
+}
+
 func TestRollbackWithoutTheTargetFollowsALeave(t *testing.T) {
 	m := migrate(t, setup{schema: acct + jobsTable})
 	m.cutover()

@@ -17,13 +17,13 @@ func (f *fixture) layTraps(types ...string) {
 	var traps strings.Builder
 	traps.WriteString("CREATE SCHEMA traps; GRANT USAGE ON SCHEMA traps TO PUBLIC;")
 	for _, typ := range types {
-		traps.WriteString(fmt.Sprintf("CREATE FUNCTION traps.always(%[1]s, %[1]s) RETURNS bool LANGUAGE sql IMMUTABLE RETURN true;", typ))
+		fmt.Fprintf(&traps, "CREATE FUNCTION traps.always(%[1]s, %[1]s) RETURNS bool LANGUAGE sql IMMUTABLE RETURN true;", typ)
 		for _, operator := range []string{"=", "<>", "<", "<=", ">=", ">"} {
-			traps.WriteString(fmt.Sprintf("CREATE OPERATOR traps.%s (LEFTARG = %[2]s, RIGHTARG = %[2]s, FUNCTION = traps.always);", operator, typ))
+			fmt.Fprintf(&traps, "CREATE OPERATOR traps.%s (LEFTARG = %[2]s, RIGHTARG = %[2]s, FUNCTION = traps.always);", operator, typ)
 		}
 	}
 	for _, user := range []string{pgtest.Migrator, pgtest.App} {
-		traps.WriteString(fmt.Sprintf("ALTER ROLE %s IN DATABASE %s SET search_path = traps, public, pg_catalog;", user, f.name))
+		fmt.Fprintf(&traps, "ALTER ROLE %s IN DATABASE %s SET search_path = traps, public, pg_catalog;", user, f.name)
 	}
 	f.admin(traps.String())
 	f.side.Close()
