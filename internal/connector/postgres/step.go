@@ -204,7 +204,8 @@ func (q *query) assigned(t *replayed, column int, text, cast string) string {
 	if !c.MayBreakDomain {
 		return cast
 	}
-	name, typed := t.Columns[column].SQL, ""
+	var typed string
+	name := t.Columns[column].SQL
 	if c.Type == record.JSON || c.Type == record.JSONB { // json_populate_record would read those as strings
 		fields := make([]string, len(t.Columns))
 		for i, other := range t.Columns {
