@@ -236,9 +236,6 @@ func (f *Follower) Recopy(ctx context.Context, request api.RecopyRequest) (api.N
 			if err := s.findUnfit(ctx, now.Sides.Source); err != nil {
 				return migration.Revision{}, err
 			}
-			if err := s.chooseFields(now, request); err != nil {
-				return migration.Revision{}, err
-			}
 			behind, err := f.tablesBehind(ctx, now, s, request)
 			if err != nil {
 				return migration.Revision{}, err
@@ -287,6 +284,9 @@ func (f *Follower) refuseRecopy(ctx context.Context, now schedule.Situation, req
 // The columns of those that are behind are known by their names.
 func (s catalog) recopy(ctx context.Context, now schedule.Situation, request api.RecopyRequest, behind []string) (migration.Revision, error) {
 	r, names := migration.NewRevision(), request.Tables
+	if err := s.chooseFields(now, request); err != nil {
+		return r, err
+	}
 	if r.Restart = len(names) == 0; r.Restart {
 		for _, t := range now.Sides.Tables {
 			names = append(names, t.Name)
