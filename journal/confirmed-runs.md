@@ -19,6 +19,9 @@ A statement that waits has a snapshot, and would not see a row change. So the co
 The read guard of a side that had never stood by was volatile, and so was never called. It now has to be, or a restored server would answer with stale rows. It passes a standby, whose run nobody confirms.
 It also passes a table that a dump has given a new number, or `pg_restore` could not check a foreign key.
 
+The first version confirmed only the server that Tidemark follows. When a standby is promoted while its primary still answers, it follows neither, so the application was shut out of the new one until an operator had settled that.
+Such a dispute refuses every switch anyway. So each host of the URL that answers as a primary is then confirmed, unless a later one has been seen.
+
 **Cost.** PostgreSQL 18, three control nodes, all on three shared cores. The waits are from the first connection that may write to the end of its first update.
 
 | | Before | After |

@@ -2,7 +2,9 @@ package postgres_test
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
@@ -75,4 +77,19 @@ func TestStandbyThatIsSparedTidemarksWorkIsClosedToo(t *testing.T) {
 	f.config.URL = strings.Replace(f.config.URL, "@", fmt.Sprint("@127.0.0.1:", standby.server.Port, ","), 1) + "&target_session_attrs=read-write&tidemark_standbys=none"
 	f.side = f.open()
 	f.wantCursorEnded(standby)
+}
+
+func TestListedStandbyThatHasFrozenBlocksNoCutover(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	standby := f.follower(t, "reports", "reports")
+	f.naming(standby)
+	receiver, err := strconv.Atoi(standby.text("SELECT pid FROM pg_stat_wal_receiver"))
+	f.ok(err)
+	for _, pid := range []int{standby.server.PID(), receiver} {
+		f.ok(syscall.Kill(pid, syscall.SIGSTOP))
+		defer func() { f.ok(syscall.Kill(pid, syscall.SIGCONT)) }()
+	}
+	f.exec("DELETE FROM acct WHERE id = 1")
+	f.wantRisks()
 }

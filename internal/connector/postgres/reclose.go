@@ -2,8 +2,12 @@ package postgres
 
 import (
 	"context"
+	"errors"
+
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/primary"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -31,7 +35,14 @@ func (s *Side) Sight(ctx context.Context, names []string, earlier side.Sighting)
 
 // ConfirmRun implements side.TableFencer.
 func (s *Side) ConfirmRun(ctx context.Context, live func(context.Context) (bool, error)) error {
-	return s.state.ConfirmRun(ctx, live)
+	err := s.state.ConfirmRun(ctx, live)
+	if !errors.Is(err, primary.ErrDisputed) {
+		return err
+	}
+	// A dispute refuses every switch, so the application need not wait for it to be settled.
+	return s.pools.primary.EachHeir(ctx, s.pools.control, func(pool *pgxpool.Pool) error {
+		return state.State{Pool: pool, Migration: s.config.Migration}.ConfirmRun(ctx, live)
+	})
 }
 
 // ReaderGrants implements side.TableFencer.

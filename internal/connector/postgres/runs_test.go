@@ -101,3 +101,15 @@ func TestLiveStateOfTheLastFormatComesToKnowItsRun(t *testing.T) {
 	f.restart()
 	f.session(pgtest.App).refused(unconfirmed, "DELETE FROM acct")
 }
+
+func TestStandbyThatIsPromotedBesideItsPrimaryIsConfirmed(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	promoted := f.on(f.server.NewStandby(t, "standby"))
+	f.listFirst(promoted.server.Port)
+	f.ok(f.note("before"))
+	f.ok(promoted.server.Promote(f.ctx))
+	f.eventually(func() bool { return inDoubt(f.side.Rehearse(f.ctx)) })
+	f.ok(f.side.ConfirmRun(f.ctx, func(context.Context) (bool, error) { return true, nil }))
+	promoted.exec("INSERT INTO acct VALUES (0)")
+}
