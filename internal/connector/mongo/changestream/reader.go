@@ -196,16 +196,7 @@ func (rd *Reader) addWindow(start uint64, stream *mongo.ChangeStream) {
 			}
 			if r.Err == nil {
 				cursor = stream.ID()
-				err := call.Limited(ctx, func(ctx context.Context) error {
-					r = readReply(ctx, stream, &split)
-					return r.Err
-				})
-				if err == nil && rd.query.Resumed != nil && stream.ID() != cursor && stream.ID() != 0 {
-					err = rd.query.Resumed(ctx, side.Position{Commit: max(before, start)})
-				}
-				if err != nil {
-					r = Reply{Err: err}
-				}
+				r = rd.readAfter(ctx, stream, &split, max(before, start))
 			}
 			if slices.ContainsFunc(r.Events, func(e Event) bool { return e.Collection != rd.query.Control }) {
 				rd.query.Lull.Stir() // The other shards must pass it before it can be given.
@@ -219,15 +210,37 @@ func (rd *Reader) addWindow(start uint64, stream *mongo.ChangeStream) {
 				side.Rest(ctx, rd.query.Lull.Rests(), lullRest)
 			}
 		}
-		if stream != nil && stream.ID() == 0 && cursor != 0 {
-			go rd.kill(ctx, cursor)
-		}
-		if stream != nil {
-			closing, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
-			defer cancel()
-			_ = stream.Close(closing) // the server expires a cursor that is left
-		}
+		rd.closeStream(ctx, stream, cursor)
 	})
+}
+
+// readAfter reads the next reply of a stream that has passed a cluster time, and tells the query if the driver had to resume it.
+func (rd *Reader) readAfter(ctx context.Context, stream *mongo.ChangeStream, split *fragments, passed uint64) (r Reply) {
+	cursor := stream.ID()
+	err := call.Limited(ctx, func(ctx context.Context) error {
+		r = readReply(ctx, stream, split)
+		return r.Err
+	})
+	if err == nil && rd.query.Resumed != nil && stream.ID() != cursor && stream.ID() != 0 {
+		err = rd.query.Resumed(ctx, side.Position{Commit: passed})
+	}
+	if err != nil {
+		return Reply{Err: err}
+	}
+	return r
+}
+
+// closeStream ends a stream, if any, whose last request was sent under a cursor.
+func (rd *Reader) closeStream(ctx context.Context, stream *mongo.ChangeStream, cursor int64) {
+	if stream == nil {
+		return
+	}
+	if stream.ID() == 0 && cursor != 0 {
+		go rd.kill(ctx, cursor)
+	}
+	closing, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
+	defer cancel()
+	_ = stream.Close(closing) // the server expires a cursor that is left
 }
 
 // kill ends a cursor that the driver has forgotten, as it does when a request is cut off.
