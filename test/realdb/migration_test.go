@@ -27,6 +27,8 @@ const (
 	coresBesideMongoDB = 1.25
 	// coresForTraffic is what the example's transfers add.
 	coresForTraffic = 2
+	// coresAcrossShards is what one writer adds when its commits span shards.
+	coresAcrossShards = 1
 )
 
 // setup is what a test needs beyond the usual.
@@ -38,7 +40,7 @@ type setup struct {
 	// up has flags for `tidemark up`, and file has lines for the migration file.
 	up   []string
 	file string
-	// busy says that several clients will write as fast as they can.
+	// busy says that several clients will write as fast as they can, or that the copy is heavy.
 	busy bool
 }
 
@@ -67,6 +69,8 @@ func prepareNow(t *testing.T, s setup) *migration {
 	cores := coresBesideMongoDB + s.mongo.Cores()
 	if s.busy {
 		cores += coresForTraffic
+	} else if s.mongo.Shards > 1 {
+		cores += coresAcrossShards
 	}
 	budget.Admit(t, cores)
 	m := &migration{T: t, fileLines: s.file, mongo: mongotest.New(t, s.mongo)}

@@ -21,7 +21,7 @@ func TestRecopyOfManyIndexesKillsNoneOfItsOwnTransactions(t *testing.T) {
 	for i := range 16 {
 		fmt.Fprintf(&schema, "ALTER TABLE t ADD c%d text DEFAULT md5(random()::text); CREATE INDEX ON t (c%[1]d);", i)
 	}
-	m := migrate(t, setup{mongo: sharded, schema: schema.String() + fmt.Sprintf("INSERT INTO t SELECT generate_series(1, %d)", recopyRows)})
+	m := migrate(t, setup{busy: true, mongo: sharded, schema: schema.String() + fmt.Sprintf("INSERT INTO t SELECT generate_series(1, %d)", recopyRows)})
 	stop := m.repeat(func(ctx context.Context, n int) error {
 		time.Sleep(5 * time.Millisecond)
 		return m.pg.Exec(ctx, pgtest.App, fmt.Sprintf("UPDATE t SET c0 = 'new' WHERE id = %d", 1+n*97%recopyRows))
