@@ -248,7 +248,7 @@ func (d demands) validator() (validator bson.D, title string) {
 	for _, s := range unfit {
 		rules = append(rules, refusalRule{s.Found, s.Advice})
 	}
-	fit, title := fitting(schema, rules, d.markers)
+	fit, title := d.fitting(schema, rules)
 	if d.markers {
 		return doc("$or", bson.A{fit, documents.OnlyAMark}), title
 	}
@@ -263,7 +263,7 @@ type refusalRule struct {
 
 // fitting returns the filter for the documents that fit a schema and break no rule. Where those name many
 // fields, they are tried in one pass, and as they are only to say why a document is refused.
-func fitting(schema bson.D, rules []refusalRule, markers bool) (fit bson.D, title string) {
+func (d demands) fitting(schema bson.D, rules []refusalRule) (fit bson.D, title string) {
 	var refusals, computed, others bson.A
 	var expressions []any
 	for _, rule := range rules {
@@ -280,8 +280,8 @@ func fitting(schema bson.D, rules []refusalRule, markers bool) (fit bson.D, titl
 		}
 		return doc("$jsonSchema", schema, "$nor", refusals)
 	}
-	title = fmt.Sprintf("%s%016x", validatorTitle, xxh3.HashString(fmt.Sprint(schema, refusals, markers)))
-	quick, left := mapping.InOnePass(schema, expressions)
+	title = fmt.Sprintf("%s%016x", validatorTitle, xxh3.HashString(fmt.Sprint(schema, refusals, d.markers)))
+	quick, left := d.codec.InOnePass(schema, expressions)
 	if quick == nil {
 		return both(append(doc("title", title), schema...), refusals), title
 	}

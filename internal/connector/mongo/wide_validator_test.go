@@ -65,6 +65,15 @@ func TestWideValidatorSearchesForFewFieldsAndRefusesAsMuch(t *testing.T) {
 	if err := wide.FindOne(t.Context(), quick).Err(); err != nil {
 		t.Errorf("a sound document needs the slow way: %v", err)
 	}
+	twice := doc("_id", 2)
+	for field, value := range document {
+		if field != "_id" {
+			twice = append(twice, bson.E{Key: field, Value: value})
+		}
+	}
+	if _, err := wide.InsertOne(t.Context(), append(twice, twice[1])); !hasCode(err, 121) || !strings.Contains(err.Error(), "each field once") {
+		t.Errorf("a field twice gave %.300v", err)
+	}
 	set := func(column int, to any) bson.D { return doc("$set", doc(name(column), to)) }
 	for _, c := range []struct {
 		update bson.D
@@ -76,7 +85,8 @@ func TestWideValidatorSearchesForFewFieldsAndRefusesAsMuch(t *testing.T) {
 		{doc("$set", doc(name(0)+"\n", 1)), "additionalProperties"}, {doc("$set", doc(name(3)+"__us", "x")), "bsonType"}, {doc("$unset", doc(name(1594), 1)), "required"},
 	} {
 		_, err := wide.UpdateByID(t.Context(), 1, c.update)
-		if c.words == "" && err != nil || c.words != "" && !(hasCode(err, 121) && strings.Contains(err.Error(), c.words) && !strings.Contains(err.Error(), "covered1585")) {
+		refusedRightly := hasCode(err, 121) && strings.Contains(err.Error(), c.words) && !strings.Contains(err.Error(), "covered1585")
+		if c.words == "" && err != nil || c.words != "" && !refusedRightly {
 			t.Errorf("%v gave %.300v, want %q", c.update, err, c.words)
 		}
 	}
@@ -115,8 +125,9 @@ func TestOnePassTakesJustWhatItsSchemaDoes(t *testing.T) {
 	} {
 		for i := range 4 {
 			column.Name, column.NotNull, column.Field = "v", i%2 == 0, []string{"v", "v"}[:1+i/2]
-			schema := mapping.NewCodec(&record.Table{Name: "t", Key: []int{0}, Columns: []record.Column{{Name: "id", Type: record.Int32}, column}}).Schema()
-			quick, left := mapping.InOnePass(schema, slices.Repeat([]any{false}, 100))
+			codec := mapping.NewCodec(&record.Table{Name: "t", Key: []int{0}, Columns: []record.Column{{Name: "id", Type: record.Int32}, column}})
+			schema := codec.Schema()
+			quick, left := codec.InOnePass(schema, slices.Repeat([]any{false}, 100))
 			if got, want := matching(append(quick, doc("$jsonSchema", doc("properties", append(doc(), left...)))...)), matching(doc("$jsonSchema", schema)); got != want {
 				t.Errorf("for %+v one pass takes\n%s, and the schema\n%s", column, got, want)
 			}

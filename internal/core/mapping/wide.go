@@ -3,6 +3,7 @@ package mapping
 import (
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -21,20 +22,26 @@ const (
 
 // InOnePass returns a filter that matches a document if it fits a Schema, which may be nil, and none of some expressions holds.
 // It is nil if they name too few fields to gain by that. It says nothing of the properties that are left, such as arrays.
-func InOnePass(schema bson.D, refusals []any) (filter, left bson.D) {
+func (c *Codec) InOnePass(schema bson.D, refusals []any) (filter, left bson.D) {
 	var t translator
 	tests := []any{op("$isArray", op("$objectToArray", "$$ROOT"))}
 	if schema != nil {
-		tests, left = t.fields(schema, "$$ROOT", "$")
+		var own []any
+		own, left = t.fields(schema, "$$ROOT", "$")
+		tests = append(tests, own...)
 	}
 	if t.searches+len(refusals) < manySearches {
 		return nil, nil
 	}
-	passes := make([]any, len(refusals))
-	for i, refusal := range refusals {
-		passes[i] = op("$not", refusal)
+	var passes []any
+	repeats := c.root.repeatsAField().(bson.D)
+	for _, refusal := range refusals {
+		if schema != nil && reflect.DeepEqual(refusal, any(repeats)) { // Its first part is about the top level, which has been seen to.
+			refusal = op("$or", append(slices.Clone(repeats[0].Value.(bson.A)[1:]), false)...)
+		}
+		passes = append(passes, op("$not", refusal))
 	}
-	return expr(op("$and", slices.Concat(tests[:1], looped(tests[1:]), looped(passes))...)), left
+	return expr(op("$and", slices.Concat(tests[:min(2, len(tests))], looped(tests[min(2, len(tests)):]), looped(passes))...)), left
 }
 
 // looped makes one loop of the tests that differ only in their fields. One apiece would outgrow the processor's caches.
@@ -108,18 +115,20 @@ func keywordOf(schema bson.D, name string) any {
 func (t *translator) fields(schema bson.D, document, prefix string) (tests []any, left bson.D) {
 	properties, _ := keywordOf(schema, "properties").(bson.D)
 	required, _ := keywordOf(schema, "required").([]string)
-	names := bson.A{}
+	known := bson.D{}
 	for _, property := range properties {
-		names = append(names, property.Key)
 		own, field := translator{searches: 1}, prefix+property.Key
+		if !strings.Contains(property.Key, ".") { // A retired path can have one, and no expression can make such a name.
+			known = append(known, bson.E{Key: property.Key, Value: field})
+		}
 		if test := own.holds(property.Value.(bson.D), field, !slices.Contains(required, property.Key)); !own.failed {
 			tests, t.searches = append(tests, test), t.searches+own.searches
 		} else if left = append(left, property); slices.Contains(required, property.Key) {
 			tests = append(tests, op("$not", hasType(field, "missing")))
 		}
 	}
-	// Each document of a Schema has only its properties, by additionalProperties or by maxProperties.
-	return append([]any{op("$setIsSubset", let("$$a.k", op("$objectToArray", document)), literal(names))}, tests...), left
+	// Each document of a Schema has only its properties, by additionalProperties or by maxProperties. Any other field, or one twice, adds to its size.
+	return append([]any{op("$eq", op("$bsonSize", known), op("$bsonSize", document))}, tests...), left
 }
 
 // holds returns the test of a value. As in a $jsonSchema, a keyword passes those of the types that it is not about.
@@ -132,10 +141,13 @@ func (t *translator) holds(schema bson.D, v string, mayBeMissing bool) any {
 			tests = slices.Insert(tests, 0, any(op("$in", op("$type", v), literal(operand))))
 		case "minimum":
 			numbers = append(numbers, op(map[bool]string{false: "$gte", true: "$gt"}[keywordOf(schema, "exclusiveMinimum") == true], v, operand))
-		case "maximum": // To an expression, NaN is below all numbers.
-			numbers = append(numbers, op(map[bool]string{false: "$lte", true: "$lt"}[keywordOf(schema, "exclusiveMaximum") == true], v, operand), op("$gte", v, math.Inf(-1)))
+		case "maximum":
+			numbers = append(numbers, op(map[bool]string{false: "$lte", true: "$lt"}[keywordOf(schema, "exclusiveMaximum") == true], v, operand))
+			if keywordOf(schema, "minimum") == nil { // To an expression, NaN is below all numbers.
+				numbers = append(numbers, op("$gte", v, math.Inf(-1)))
+			}
 		case "multipleOf":
-			numbers = append(numbers, op("$eq", op("$mod", v, operand), 0))
+			numbers = append(numbers, op("$not", op("$mod", v, operand))) // NaN is true.
 		case "maxLength":
 			texts = append(texts, op("$lte", op("$strLenCP", v), operand))
 		case "pattern":
@@ -162,16 +174,49 @@ func (t *translator) holds(schema bson.D, v string, mayBeMissing bool) any {
 		}
 	}
 	if numbers != nil {
-		tests = append(tests, op("$cond", op("$isNumber", v), op("$and", numbers...), true))
+		tests = append(tests, op("$cond", op("$isNumber", v), allOf(numbers), true))
 	}
 	if texts != nil {
-		tests = append(tests, op("$cond", hasType(v, "string"), op("$and", texts...), true))
+		tests = append(tests, op("$cond", hasType(v, "string"), allOf(texts), true))
 	}
 	if object != nil {
 		tests = append(tests, op("$cond", hasType(v, "object"), object, true))
 	}
-	if mayBeMissing && tests != nil {
-		return op("$or", op("$and", tests...), hasType(v, "missing"))
+	types := outright(schema)
+	if mayBeMissing {
+		types = append(types, "missing")
 	}
-	return op("$and", append(tests, true)...)
+	if types == nil {
+		return allOf(tests)
+	}
+	return op("$or", op("$in", op("$type", v), literal(types)), allOf(tests))
+}
+
+// outright returns some of the types whose every value fits a schema.
+func outright(schema bson.D) (types []string) {
+	allowed, _ := keywordOf(schema, "bsonType").([]string)
+	if slices.ContainsFunc([]string{"enum", "not", "anyOf"}, func(name string) bool { return keywordOf(schema, name) != nil }) {
+		return nil
+	}
+	takesAll := func(most int64) bool {
+		return slices.ContainsFunc([]int64{most, math.MaxInt64}, func(bound int64) bool {
+			return keywordOf(schema, "minimum") == -bound-1 && keywordOf(schema, "maximum") == bound && keywordOf(schema, "multipleOf") == 1
+		})
+	}
+	for _, typ := range allowed {
+		if slices.Contains([]string{"null", "bool", "date", "binData"}, typ) || typ == "int" && takesAll(math.MaxInt32) || typ == "long" && takesAll(math.MaxInt64) {
+			types = append(types, typ)
+		}
+	}
+	return types
+}
+
+func allOf(tests []any) any {
+	switch len(tests) {
+	case 0:
+		return true
+	case 1:
+		return tests[0]
+	}
+	return op("$and", tests...)
 }
