@@ -135,6 +135,22 @@ func TestOnePassTakesJustWhatItsSchemaDoes(t *testing.T) {
 	}
 }
 
+func TestManyChecksAloneAreKeptInOnePass(t *testing.T) {
+	t.Parallel()
+	db := mongotest.New(t, mongotest.Options{CacheGiB: 0.25}).Admin.Database("wide")
+	table, _ := wideTable(600, func(i int) string { return fmt.Sprint("c", i) })
+	codec := mapping.NewCodec(table)
+	validator, _ := demands{codec: codec, breaches: breaches(codec, table.Checks, refusesSpellings, lateRules{})}.validator()
+	if err := db.RunCommand(t.Context(), doc("create", "finished", "validator", validator)).Err(); err != nil {
+		t.Fatal(err)
+	}
+	for i, document := range []bson.D{doc("c5", 1, "new", "field"), doc("c5", -1), doc("c5", -1, "c5", 1)} {
+		if _, err := db.Collection("finished").InsertOne(t.Context(), document); i == 0 && err != nil || i > 0 && !strings.Contains(fmt.Sprint(err), "covered5") {
+			t.Errorf("%v gave %.300v", document, err)
+		}
+	}
+}
+
 func BenchmarkValidatorOfAWideTable(b *testing.B) {
 	const rows = 200
 	db := mongotest.New(b, mongotest.Options{CacheGiB: 0.25}).Admin.Database("wide")

@@ -11,7 +11,7 @@ import (
 )
 
 // MongoDB searches a document from its start for each field that a $jsonSchema or an $expr names, so a rule for each column
-// costs the square of the columns. But once an $expr has read the whole document, it finds each field in a hash table.
+// costs the square of the columns. But in a copy that an $expr has made, it finds each field, or its absence, in a hash table.
 
 const (
 	// manySearches is the number that take longer than one such pass.
@@ -24,11 +24,9 @@ const (
 // It is nil if they name too few fields to gain by that. It says nothing of the properties that are left, such as arrays.
 func (c *Codec) InOnePass(schema bson.D, refusals []any) (filter, left bson.D) {
 	var t translator
-	tests := []any{op("$isArray", op("$objectToArray", "$$ROOT"))}
+	tests := []any{op("$eq", op("$bsonSize", "$$CURRENT"), op("$bsonSize", "$$ROOT"))} // The copy has no field twice.
 	if schema != nil {
-		var own []any
-		own, left = t.fields(schema, "$$ROOT", "$")
-		tests = append(tests, own...)
+		tests, left = t.fields(schema, "$$ROOT", "$")
 	}
 	if t.searches+len(refusals) < manySearches {
 		return nil, nil
@@ -41,7 +39,9 @@ func (c *Codec) InOnePass(schema bson.D, refusals []any) (filter, left bson.D) {
 		}
 		passes = append(passes, op("$not", refusal))
 	}
-	return expr(op("$and", slices.Concat(tests[:min(2, len(tests))], looped(tests[min(2, len(tests)):]), looped(passes))...)), left
+	copied := bson.D{{Key: "CURRENT", Value: op("$arrayToObject", op("$objectToArray", "$$ROOT"))}}
+	all := op("$and", slices.Concat(tests[:1], looped(tests[1:]), looped(passes))...)
+	return expr(bson.D{{Key: "$let", Value: bson.D{{Key: "vars", Value: copied}, {Key: "in", Value: all}}}}), left
 }
 
 // looped makes one loop of the tests that differ only in their fields. One apiece would outgrow the processor's caches.
