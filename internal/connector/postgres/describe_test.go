@@ -134,7 +134,7 @@ func TestCheckNamesEveryMissingPrivilege(t *testing.T) {
 	f.side = f.open()
 	f.require(f.side.Prepare(f.ctx) != nil, "Prepare went ahead")
 	f.want("SELECT to_regnamespace('_tidemark')", "")
-	f.runFixes("read the log", "its schema", "without triggers", "may not end", "use the schema", "the sequence", "publish or fence")
+	f.runFixes("read the log", "its schema", "without triggers", "may not end", "use the schema", "the sequence", "publish or fence", "no event triggers")
 	f.prepare()
 	f.ok(f.side.Rehearse(f.ctx))
 	f.cutOver()

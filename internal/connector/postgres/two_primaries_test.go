@@ -151,6 +151,7 @@ func TestBusyConnectionsFollowAnAddressThatHasMoved(t *testing.T) {
 	f.side = f.open()
 	f.ok(f.note("before"))
 	f.ok(heir.server.Promote(f.ctx))
+	heir.confirm()
 	behind.Store(heir.server)
 	f.eventually(func() bool { return f.note("moved") == nil && heir.text(firstNote) == "moved" })
 }

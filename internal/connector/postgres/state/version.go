@@ -8,7 +8,7 @@ import (
 // VersionedCatalogs are those from which tables are described and checked.
 var VersionedCatalogs = []string{
 	"pg_am", "pg_amop", "pg_attrdef", "pg_attribute", "pg_auth_members", "pg_class", "pg_collation", "pg_constraint", "pg_database", "pg_db_role_setting",
-	"pg_depend", "pg_enum", "pg_event_trigger", "pg_extension", "pg_index", "pg_inherits", "pg_namespace", "pg_opclass", "pg_operator", "pg_parameter_acl",
+	"pg_depend", "pg_enum", "pg_event_trigger", "pg_extension", "pg_index", "pg_inherits", "pg_language", "pg_namespace", "pg_opclass", "pg_operator", "pg_parameter_acl",
 	"pg_partitioned_table", "pg_policy",
 	"pg_proc", "pg_publication", "pg_publication_namespace", "pg_publication_rel", "pg_range", "pg_rewrite", "pg_sequence", "pg_statistic_ext", "pg_subscription_rel",
 	"pg_trigger", "pg_type",

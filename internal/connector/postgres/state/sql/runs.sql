@@ -10,7 +10,7 @@ SELECT setval('_tidemark.confirmed_run', _tidemark.this_run()) FROM _tidemark.co
 -- The guards' own test, which reads nothing, and needs no search path. JSON spells a time so that every DateStyle reads it alike.
 CREATE OR REPLACE FUNCTION _tidemark.in_another_run() RETURNS text LANGUAGE sql AS $$
     SELECT pg_catalog.format('pg_catalog.pg_postmaster_start_time() OPERATOR(pg_catalog.<>) %L::pg_catalog.timestamptz',
-        pg_catalog.to_json('epoch'::timestamptz + (last_value || ' microseconds')::interval) #>> '{}') FROM _tidemark.confirmed_run
+        pg_catalog.to_json('epoch'::timestamptz + pg_catalog.concat(last_value, ' microseconds')::interval) #>> '{}') FROM _tidemark.confirmed_run
 $$;
 
 -- What a guard calls in any other run. It waits for a control node, so that a restart or a failover fails no more statements than it would anyway.
