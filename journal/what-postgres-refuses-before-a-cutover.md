@@ -37,7 +37,7 @@ A user without `pg_read_all_stats` is not shown a standby's name there, so those
 ## Rights on columns
 
 MongoDB has none, so a column that PostgreSQL kept from the application became readable at the cutover. A lost rule in the plan, as for row security, would have changed the plan of an upgraded migration, whose rights the fence has already taken.
-A risk is looked for only while PostgreSQL is live, and is accepted in the same way.
+A risk is looked for only while PostgreSQL is live, and is accepted in the same way. A right to read stops `start` too, since a column has to be excluded before the copy.
 
 ## Tables that stay
 

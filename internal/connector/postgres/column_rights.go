@@ -37,7 +37,8 @@ func (s *Side) columnRightRisks(ctx context.Context, tables map[uint32]*catalog.
 			})
 			if len(columns) > 0 {
 				risks = append(risks, side.Problem{
-					Table: t.Name, Lost: t.Name + ".column_grants",
+					// A column that must not be read has to be excluded before the copy. A right to write counts only from the cutover.
+					Table: t.Name, Lost: t.Name + ".column_grants", Warning: privilege != "SELECT",
 					Text: fmt.Sprintf("the user %s lacks %s on the columns %q of %s, and the target has no rights on single fields, so there it would have that right", user, privilege, columns, t.Name),
 					Fix:  "exclude those columns, or grant the right on the whole table",
 				})
