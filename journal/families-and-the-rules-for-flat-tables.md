@@ -10,7 +10,7 @@ The compiler showed none of this. We found the first kind by reading each of the
 | A new column with a default on a child halted a live target, and blocked the rollback | The child's column is unfilled or withheld as a flat one is. An edit names the arrays that lead to it, and MongoDB's array filters find the elements that lack the field | Copying the family again after the rollback, which costs the whole table. Dropped and renamed columns still halt: `$rename` does not reach into an array |
 | A parcel of the spool knew only a root's columns, so a child's new column would have shifted the rows embedded in that child | A parcel has the shape of every level | |
 | A root with children could have no claims | Its claims are those of any table. Only the gateway had skipped them | Claims for a child's rules |
-| Validators are now strict, so one old child that broke a `NOT VALID` check would freeze its family | The check falls to the application, which already had to accept it | Listing the old children in the validator, as for flat rows. A fingerprint of a whole family changes with every sibling |
+| Validators are now strict, so one old child that broke a `NOT VALID` check would freeze its family | The check falls to the application, as every such check now does | Listing the old children in the validator. A fingerprint of a whole family changes with every sibling |
 
 A plain `$[]` was the first idea for the edit. MongoDB fails such a path where an array is missing, which a driver may leave out, so each level has a filter of its own.
 

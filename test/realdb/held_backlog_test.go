@@ -9,7 +9,7 @@ import (
 
 // The clock's first updates are left out for its last, so no horizon lets the lanes into the backlog. It has several runs of events, and each asks for the source's rows.
 func TestVersionsAreRecalledFromABacklogThatTheSpoolHoldsBack(t *testing.T) {
-	m := migrate(t, setup{mongo: sharded, file: "mapping: {accounts: {every_version: true}}", schema: `
+	m := migrate(t, setup{mongo: sharded, file: "mapping: {accounts: {every_version: true}}\naccept_lost: [accounts.late_versions]", schema: `
 		CREATE TABLE accounts (id int PRIMARY KEY, extra jsonb); ALTER TABLE accounts REPLICA IDENTITY FULL;
 		INSERT INTO accounts SELECT generate_series(1, 1000), '{"n": 0, "kept": true}';
 		CREATE TABLE clock (id int PRIMARY KEY, at timestamptz); INSERT INTO clock VALUES (1, '2020-01-01')`})
