@@ -11,18 +11,21 @@ import (
 )
 
 type (
-	// direct implements side.Bookmarker.
-	direct struct{ of *conn }
-	// directSource is also a side.TableFencer.
+	direct       struct{ of *conn }
 	directSource struct {
 		source
 		direct
 	}
-	// directTarget is also a side.Editor.
 	directTarget struct {
 		target
 		direct
 	}
+)
+
+var (
+	_ side.Bookmarker  = direct{}
+	_ side.TableFencer = directSource{}
+	_ side.Editor      = directTarget{}
 )
 
 func (d direct) Bookmark(ctx context.Context, read uint64) (uint64, error) {
@@ -101,6 +104,14 @@ func (directSource) Partitions(context.Context) ([]side.Partition, error) { retu
 
 // Bans has none, since the store has no users.
 func (directSource) Bans(context.Context) (side.Bans, error) { return nil, nil }
+
+// ReaderGrants has none either.
+func (directSource) ReaderGrants(context.Context) ([]string, error) { return nil, nil }
+
+// ConfirmRun does nothing, since the store never waits to be confirmed.
+func (directSource) ConfirmRun(context.Context, func(context.Context) (bool, error)) error {
+	return nil
+}
 
 // Edit only checks the fence. It serves for renames alone, which change nothing in a row that is stored by its columns' places.
 func (t directTarget) Edit(ctx context.Context, _ *record.Table, _ []side.Edit) error {
