@@ -60,6 +60,12 @@ Binding turns a weight that is too low into a failure of that test alone, and `c
 
 The starved copy shows a weakness of the product. It made no progress for 80 s, between calls that ran out of their 30 s and write conflicts. We suspect that each try met the transaction of the one before.
 
+## Before and after
+
+A sample of 15 tests from five packages, with every kind of rig and one drill, took 477 s on 6 cores before and 345 s after. All passed both times.
+That is one run of each, and it flatters the change: the machine was busier during the run of the old code, and the drills and sharded rigs were given more cores afterwards.
+Rigs kept about 70% of their cores busy, which is the price of binding. The whole suite has not been compared.
+
 ## The benchmarks
 
 `bench/realdb` had failed in every run since `abort` began to close the copy, because no test ran it. Each figure now runs at a thousandth of its size, in 15 to 40 s.
