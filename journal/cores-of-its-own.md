@@ -63,7 +63,7 @@ The starved copy shows a weakness of the product. It made no progress for 80 s, 
 ## Before and after
 
 A sample of 15 tests from five packages, with every kind of rig and one drill, took 477 s on 6 cores before and 345 s after. All passed both times.
-That is one run of each, and it flatters the change: the machine was busier during the run of the old code, and the drills and sharded rigs were given more cores afterwards.
+That shows no gain: the old code shared its cores with a run of the whole suite, and the drills and sharded rigs were given more cores afterwards.
 Rigs kept about 70% of their cores busy, which is the price of binding. The whole suite has not been compared.
 
 ## The benchmarks
