@@ -19,7 +19,7 @@ import (
 // startDatabases starts a migration from PostgreSQL to MongoDB, with more of the file.
 func startDatabases(t testing.TB, more string, flags ...string) (*proofRig, *pgtest.Server) {
 	inParallel(t)
-	budget.Admit(t, 2)
+	budget.Admit(t, 4) // It is a whole cluster with two databases, and some tests offer it more than it can serve.
 	pg, documents := pgtest.New(t), mongotest.New(t, mongotest.Options{})
 	target := documents.Database(t)
 	pg.MustExec(t, pgtest.App, fmt.Sprintf(
