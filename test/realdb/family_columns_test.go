@@ -7,6 +7,8 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/role/node"
+	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -69,6 +71,75 @@ func TestNewColumnsOfEmbeddedTablesAreFollowedOnALiveTarget(t *testing.T) {
 	m.wantNoCopyAgain()
 }
 
+func TestRenamedAndDroppedColumnsOfEmbeddedTablesKeepTheWayBack(t *testing.T) {
+	m := migrate(t, setup{
+		schema: orderSchema + "ALTER TABLE taxes ADD memo text DEFAULT 'old', ADD rate int; ALTER TABLE lines ADD pos int NOT NULL DEFAULT 0",
+		file:   strings.Replace(orderFile, "{in: orders}", "{in: orders, order_by: [pos]}", 1),
+	})
+	m.cutover()
+	m.cli.Must("pause") // so that the way back meets these after the change
+	m.set("orders", 1, bson.M{"lines.0.qty": 5, "lines.0.taxes.0.memo": "new", "lines.0.taxes.0.rate": 25})
+	m.sql(`ALTER TABLE lines RENAME qty TO amount; ALTER TABLE lines RENAME pos TO place; ALTER TABLE taxes RENAME code TO kind;
+		ALTER TABLE taxes DROP memo; ALTER TABLE payer DROP name`)
+	m.cli.Must("resume")
+	m.awaitReply(`"amount":6`, `{"op": "add", "table": "lines", "key": [1, 1], "values": {"amount": 1}}`)
+	m.insert("orders", bson.M{"_id": 1000, "number": "old", "lines": bson.A{bson.M{"n": 1, "qty": 9, "pos": 0, "taxes": bson.A{bson.M{"code": 1, "memo": "x", "rate": 12}}}}})
+	m.wantDocuments(1, "orders", bson.M{"lines.qty": 6, "lines.taxes.memo": "new"})
+	m.cli.Must("verify", "--full")
+	m.cli.Must("recopy", "orders")
+
+	m.rollback()
+	m.wantRows("SELECT ord, amount, kind, rate FROM lines JOIN taxes USING (ord, n) WHERE rate > 0 ORDER BY 1", "(1,6,7,25) (1000,9,1,12)")
+	m.awaitDocuments(201, "orders", bson.M{"lines.amount": bson.M{"$gt": 0}, "lines.qty": absent, "lines.taxes.memo": absent, "payer.name": absent})
+	m.cutover()
+	m.sql("ALTER TABLE taxes DROP rate")
+	m.awaitSchema()
+	m.wantDocuments(1, "orders", bson.M{"lines.taxes.rate": 25})
+	m.finishOnceFollowed()
+	m.wantDocuments(0, "orders", bson.M{"lines.taxes.rate": bson.M{"$exists": true}})
+}
+
+func TestFamilyIsCopiedAgainOnlyOnceItsStrandedWritesAreListed(t *testing.T) {
+	m := liveOrders(t)
+	m.sql("ALTER TABLE lines RENAME qty TO amount; ALTER TABLE payer DROP name")
+	m.awaitSchema()
+	workers := m.cli.Role(node.Worker)
+	for _, worker := range workers {
+		m.ok(worker.Kill())
+	}
+	m.set("orders", 1, bson.M{"lines.0.qty": 5})
+	dead := m.mongo.Sets[0].Members[0]
+	dead.Kill()
+	m.cli.Must("rollback", "--without-target", "--accept-loss", "target")
+	for _, worker := range workers {
+		m.ok(worker.Start())
+	}
+	m.ok(dead.Start(t.Context()))
+	clitest.Eventually(t, "the list", func() bool { return m.cli.Status().Stranded == 1 })
+	m.cli.Barrier()
+	m.cli.Must("stranded", "--apply")
+	m.wantRows("SELECT amount FROM lines WHERE ord = 1 ORDER BY n", "(5) (1)")
+	m.cli.Must("dismiss")
+	m.awaitDocuments(1, "orders", bson.M{"lines.amount": 5, "payer.name": absent})
+	m.cutover()
+	m.cli.Must("verify", "--full")
+}
+
+func TestFieldOfAnEmbeddedTablePassesToNoOtherColumn(t *testing.T) {
+	m := liveOrders(t)
+	m.sql("ALTER TABLE lines RENAME qty TO amount")
+	m.awaitSchema()
+	m.sql("ALTER TABLE lines ADD qty int")
+	m.awaitHalt("orders")
+	m.cli.Must("recopy", "orders")
+	m.awaitReply(`"amount":1,"qty":4`, `{"op": "update", "table": "lines", "key": [1, 1], "values": {"qty": 4}}`)
+	m.wantDocuments(1, "orders", bson.M{"lines.0.qty": 1, "lines.0.qty_new": 4})
+	m.sql("ALTER TABLE lines ADD gift boolean")
+	m.awaitReply(`"amount":1,"qty":4,"gift":null`, `{"op": "get", "table": "lines", "key": [1, 1]}`)
+	m.rollback()
+	m.wantRows("SELECT sum(amount), sum(qty) FROM lines", "(400,4)")
+}
+
 func TestWaivedDefaultOfAnEmbeddedTableIsFilledIn(t *testing.T) {
 	m := liveOrders(t)
 	m.sql("ALTER TABLE lines ADD gift boolean NOT NULL DEFAULT false, ADD points int NOT NULL DEFAULT 100")
@@ -92,7 +163,9 @@ func TestFieldsThatADriverAddsToEmbeddedRowsOutlastTheGatewaysWrites(t *testing.
 	kept := bson.M{"__v": 0, "payer._id": first, "lines.0._id": second, "lines.0.qty": absent, "lines.1._id": first}
 	m.wantDocuments(1, "orders", kept)
 	m.awaitTrue("EXISTS (SELECT FROM lines WHERE ord = 1000 AND qty = 2)")
-	m.cli.Must("verify", "--full")
+	if said := m.cli.Must("verify", "--full"); !strings.Contains(said, `The fields ["__v" "_id"] of 4 tables are left out`) {
+		t.Errorf("verify does not name the children's ignored fields:\n%s", said)
+	}
 	m.cli.Must("finish")
 
 	kept["lines.1.color"] = "red"

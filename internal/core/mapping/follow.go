@@ -12,24 +12,46 @@ import (
 // Follow returns the rules for the tables as they are now described. A migration's file
 // is fixed, so a column's rule goes with it when it is renamed, and goes away when it is dropped.
 func (r Rules) Follow(planned, described []*record.Table) Rules {
-	followed := maps.Clone(r)
+	followed, byName := maps.Clone(r), map[string]*record.Table{}
+	for _, t := range described {
+		byName[t.Name] = t
+	}
 	for _, old := range planned {
-		rule := r[old.Name]
-		if len(rule.Columns) == 0 {
-			continue
-		}
-		if i := slices.IndexFunc(described, func(t *record.Table) bool { return t.Name == old.Name }); i >= 0 {
-			rule.Columns = followColumns(rule.Columns, old, described[i])
+		if rule := followed[old.Name]; len(rule.Columns) > 0 && byName[old.Name] != nil {
+			rule.Columns = followColumns(rule.Columns, old, byName[old.Name])
 			followed[old.Name] = rule
+		}
+		for _, c := range old.Columns[old.Own():] {
+			name := c.Embeds.Table.Name
+			if rule := followed[name]; rule.Embed != nil && byName[name] != nil {
+				rule.Embed = followOrder(*rule.Embed, c.Embeds, byName[name])
+				followed[name] = rule
+			}
 		}
 	}
 	return followed
 }
 
+// followOrder gives order_by the names that its columns have now.
+func followOrder(rule EmbedRule, planned *record.Embedding, t *record.Table) *EmbedRule {
+	rule.OrderBy = nil
+	for _, column := range planned.OrderBy {
+		was := planned.Table.Columns[column]
+		if i := slices.IndexFunc(t.Columns, func(c record.Column) bool { return c.Number == was.Number }); i >= 0 && was.Number != 0 && numberedAlike(planned.Table, t) {
+			was = t.Columns[i]
+		}
+		rule.OrderBy = append(rule.OrderBy, was.Name)
+	}
+	return &rule
+}
+
+// numberedAlike reports whether t is the planned table. Another's numbers mean something else. An older plan knows its table by the revision alone.
+func numberedAlike(old, t *record.Table) bool {
+	return old.Identity != "" && t.Identity == old.Identity || t.Revision == old.Revision || slices.Contains(t.Alike, old.Revision)
+}
+
 func followColumns(rules map[string]ColumnRule, old, t *record.Table) map[string]ColumnRule {
 	followed := map[string]ColumnRule{}
-	// Another table's numbers mean something else. An older plan knows its table by the revision alone.
-	numbered := old.Identity != "" && t.Identity == old.Identity || t.Revision == old.Revision || slices.Contains(t.Alike, old.Revision)
 	for name, rule := range rules {
 		// A new column under an excluded one's name is excluded too.
 		if t.ColumnIndex(name) >= 0 && rule.Exclude {
@@ -42,7 +64,7 @@ func followColumns(rules map[string]ColumnRule, old, t *record.Table) map[string
 			continue
 		}
 		name := was.Name
-		if numbered && was.Number != 0 {
+		if numberedAlike(old, t) && was.Number != 0 {
 			i := slices.IndexFunc(t.Columns, func(c record.Column) bool { return c.Number == was.Number })
 			if i >= 0 {
 				name = t.Columns[i].Name

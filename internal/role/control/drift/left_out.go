@@ -7,12 +7,13 @@ import (
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/precheck"
+	"github.com/tidemark/tidemark/internal/core/record"
 )
 
 // leftOut asks the source for its tables only if the file chooses among them.
 func leftOut(ctx context.Context, sides *plan.Sides) (api.LeftOut, error) {
 	left := api.LeftOut{Tables: []string{}, Columns: map[string][]string{}, Fields: map[string][]string{}}
-	for _, t := range sides.Tables {
+	for _, t := range record.WithEmbedded(sides.Tables) {
 		if len(t.Ignored) > 0 {
 			left.Fields[t.Name] = t.Ignored
 		}

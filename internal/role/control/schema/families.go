@@ -12,7 +12,8 @@ import (
 )
 
 // This file follows changes to the tables that are embedded in one. An edit can fill in a field
-// of their elements, but not move one. So a child may gain columns, and must keep those that it has.
+// of their elements, but not move one. So a live target's elements keep the fields of renamed and dropped
+// columns, as its documents do, and a target that stands by gets a new copy.
 
 // eachChild visits how each table that is embedded in s.t, at any depth, has come from the plan's. Each may then be changed.
 func (s succession) eachChild(by func(old, t *record.Table) succession, visit func(column int, child succession, readsAlike bool)) {
@@ -26,17 +27,24 @@ func (s succession) eachChild(by func(old, t *record.Table) succession, visit fu
 	}
 }
 
-// keepsElements reports whether a child has all its columns, and the catalog says what its old rows have in the new ones.
+// keepsElements reports whether the columns that a child still has read as they did, and the catalog says what its old rows have in the new ones.
 func (s succession) keepsElements(was, now *record.Embedding) bool {
-	if slices.Contains(s.places, gone) || !s.keepsKeys() || !slices.Equal(s.moved(was.Link), now.Link) || !slices.Equal(s.moved(was.OrderBy), now.OrderBy) {
+	if !s.keepsKeys() || !slices.Equal(s.moved(was.Link), now.Link) || !slices.Equal(s.moved(was.OrderBy), now.OrderBy) {
 		return false
 	}
 	kept := len(s.added()) == 0 || !s.tableRewritten()
 	s.pairs(func(was, now *record.Column) {
-		kept = kept && readsAs(*was, *now) && !rescaled(*was, *now) && slices.Equal(was.Field, now.Field)
+		kept = kept && readsAs(*was, *now) && !rescaled(*was, *now)
 		kept = kept && (!s.t.OmitNulls || !now.Nullable() || was.Default == nil && !was.Unfilled) // as in ambiguousNull
 	})
 	return kept && (s.old.MoneyLocale == "" || s.old.MoneyLocale == s.t.MoneyLocale)
+}
+
+// movesFields reports whether the elements have a field that t's have not.
+func (s succession) movesFields() bool {
+	moves := slices.Contains(s.places, gone) || len(s.old.Retired) > 0
+	s.pairs(func(was, now *record.Column) { moves = moves || !slices.Equal(was.Field, now.Field) })
+	return moves
 }
 
 // followChildren returns the most that has been done to their rows.
@@ -51,6 +59,10 @@ func (s succession) followChildren(now schedule.Situation) (rows content) {
 		if child.keepDefaults(takesEdits(now)); state.Live == side.Target {
 			child.keepFields()
 			withhold(now, child.t)
+		}
+		if state.Live == side.Source && child.movesFields() || len(reusedFields(child.old, child.t)) > 0 {
+			rows = rewritten
+			return
 		}
 		if child.writeNullsOfFilled(); !child.tableRewritten() {
 			child.keepVersions()
@@ -84,7 +96,7 @@ func (d *liveDefinition) carryChildren(now schedule.Situation, s succession) (er
 		return succession{old: old, t: t, places: pair(unnumbered(old), t).places}
 	}
 	s.eachChild(named, func(column int, child succession, readsAlike bool) {
-		if !readsAlike {
+		if !readsAlike || slices.Contains(child.places, gone) { // by its name, a column that is gone may have been renamed
 			err = fmt.Errorf("its documents hold the rows of table %q under other columns", child.t.Name)
 			return
 		}
@@ -92,6 +104,7 @@ func (d *liveDefinition) carryChildren(now schedule.Situation, s succession) (er
 		d.required = d.required || slices.ContainsFunc(child.added(), required)
 		err = cmp.Or(err, ambiguousNull(now, child.old, child.t))
 		child.keepDefaults(false)
+		child.giveWay()
 		child.keepFields()
 		withhold(now, child.t)
 		child.pairs(func(was, now *record.Column) {
@@ -101,5 +114,17 @@ func (d *liveDefinition) carryChildren(now schedule.Situation, s succession) (er
 			}
 		})
 	})
+	return err
+}
+
+// refuseReuseByChildren is refuseReuse for the tables that are embedded in s.t, at any depth.
+func (s succession) refuseReuseByChildren() (err error) {
+	for _, child := range s.children() {
+		if fields := reusedFields(unnumbered(child.old), child.t); len(fields) > 0 {
+			return fmt.Errorf("the embedded table %q could get old values back: its fields %q are those of a column that has been dropped, and another column would now be read from them; "+
+				"give the new column another name, or give recopy --reuse-fields if it is the dropped one and is to have its values back", child.t.Name, fields)
+		}
+		err = cmp.Or(err, child.refuseReuseByChildren())
+	}
 	return err
 }

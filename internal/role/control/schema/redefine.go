@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,7 +55,7 @@ func (s catalog) liveDefinition(ctx context.Context, now schedule.Situation, old
 	if err != nil {
 		return nil, changedMeaning(t.Name, err, "")
 	}
-	if err := refuseReuse(old, d.table, paired); err != nil && !request.ReuseFields {
+	if err := cmp.Or(refuseReuse(old, d.table, paired), pair(old, d.table).refuseReuseByChildren()); err != nil && !request.ReuseFields {
 		return nil, err
 	}
 	if !request.AsStored {
