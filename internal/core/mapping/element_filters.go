@@ -2,6 +2,7 @@ package mapping
 
 import (
 	"math"
+	"slices"
 	"strings"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -34,6 +35,33 @@ func matches(variable string, filter bson.D) bson.D {
 		}
 	}
 	return op("$and", terms...)
+}
+
+// uses reports whether a filter has an operator.
+func uses(filter any, operator string) bool {
+	switch f := filter.(type) {
+	case bson.D:
+		return slices.ContainsFunc(f, func(e bson.E) bool { return e.Key == operator || uses(e.Value, operator) })
+	case bson.A:
+		return slices.ContainsFunc(f, func(part any) bool { return uses(part, operator) })
+	}
+	return false
+}
+
+// beneath has a filter with no $expr judge the document at a path.
+func beneath(path string, filter bson.D) (moved bson.D) {
+	for _, e := range filter {
+		if parts, joins := e.Value.(bson.A); joins {
+			var each []any
+			for _, part := range parts {
+				each = append(each, beneath(path, part.(bson.D)))
+			}
+			moved = append(moved, op(e.Key, each...)...)
+		} else {
+			moved = append(moved, bson.E{Key: path + "." + e.Key, Value: e.Value})
+		}
+	}
+	return moved
 }
 
 // passes returns the expression for one operator of a filter.

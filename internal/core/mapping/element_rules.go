@@ -74,7 +74,17 @@ func (col *column) rowsSchema(excused []string) bson.D {
 
 // ofAny turns what finds a row into what finds a document with such an embedded row.
 func (e *children) ofAny(s Spelling) Spelling {
-	s.Found, s.Advice = e.anywhere(matches(e.variable(), s.Found)), fmt.Sprintf("%s, within %q", s.Advice, e.path)
+	if s.Advice = fmt.Sprintf("%s, within %q", s.Advice, e.path); !uses(s.Found, hasSubtype) {
+		s.Found = e.anywhere(matches(e.variable(), s.Found))
+		return s
+	}
+	for ; e != nil; e = e.outer {
+		if e.Embeds.One {
+			s.Found = beneath(e.field.path, s.Found)
+		} else {
+			s.Found = where(e.field.path, "$elemMatch", s.Found)
+		}
+	}
 	return s
 }
 

@@ -130,6 +130,9 @@ func (col *column) unjudged(u use) Spelling {
 	return Spelling{}
 }
 
+// hasSubtype is an operator of filters for which there is no expression.
+const hasSubtype = "$_internalSchemaBinDataSubType"
+
 // misspelled finds the values that are not as the mapping writes them.
 func (col *column) misspelled(u use) Spelling {
 	switch path := col.field.path; {
@@ -148,7 +151,7 @@ func (col *column) misspelled(u use) Spelling {
 		s.Unfit = true
 		return s
 	case col.form == formBinary: // Binary values are ordered by length first, and no documented operator reads a subtype before MongoDB 8.3.
-		generic := where(path, "$_internalSchemaBinDataSubType", int(bson.TypeBinaryGeneric))
+		generic := where(path, hasSubtype, int(bson.TypeBinaryGeneric))
 		return Spelling{Unfit: true, Found: append(where(path, "$type", "binData"), op("$nor", generic)...), Advice: "as binary of subtype 0"}
 	case col.form == formUUID:
 		bound := func(fill byte) bson.Binary {
