@@ -15,7 +15,7 @@ import (
 type ExcludedChoice struct {
 	Keep  []string `json:"keep,omitempty"`
 	Reset []string `json:"reset,omitempty"`
-	// AcceptLoss is that of the recopy. It names the tables that may be reset in every row.
+	// AcceptLoss is that of the recopy. It names the tables that may be reset in every row, or kept in new ones.
 	AcceptLoss []string `json:"accept_loss,omitempty"`
 }
 
@@ -31,15 +31,24 @@ func (c ExcludedChoice) Check(tables []*record.Table) error {
 	return nil
 }
 
-// Resets returns those of some keys of a table in Reset whose rows may be new.
+// Resets returns those of some keys of a table in Reset whose rows may be new. For one in Keep, it fails if any is seen to be.
 func (c ExcludedChoice) Resets(ctx context.Context, live side.Side, t *record.Table, keys []record.Key) ([]record.Key, error) {
 	fresh, err := keys, side.ErrAgesUnknown
 	if editor := live.As.Editor; editor != nil {
 		fresh, err = editor.MayBeNew(ctx, t, keys)
 	}
-	if !errors.Is(err, side.ErrAgesUnknown) {
+	unknown, keeps := errors.Is(err, side.ErrAgesUnknown), slices.Contains(c.Keep, t.Name)
+	switch {
+	case keeps && err == nil && len(fresh) > 0:
+		return nil, &side.MigrationError{
+			Cause: fmt.Sprintf("table %q has rows that were inserted or deleted since the cutover, so a new one could keep a deleted row's excluded values", t.Name),
+			WayOn: "give `tidemark recopy` --reset-excluded TABLE, which resets only those rows; or, if no key has been used again, --keep-excluded TABLE with --accept-loss TABLE",
+		}
+	case !unknown:
 		return fresh, err
-	} else if slices.Contains(c.AcceptLoss, t.Name) {
+	case keeps:
+		return nil, nil
+	case slices.Contains(c.AcceptLoss, t.Name):
 		return keys, nil
 	}
 	return nil, &side.MigrationError{

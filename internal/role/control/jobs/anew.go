@@ -75,7 +75,8 @@ func presumeDeletions(ctx context.Context, now schedule.Situation, choice plan.E
 	}
 	source := now.Direction.Standby
 	for _, t := range now.Sides.Tables {
-		for chunk := (side.Chunk{}); !chunk.Last && slices.Contains(choice.Reset, t.Name); {
+		searched := slices.Contains(choice.Reset, t.Name) || slices.Contains(choice.Keep, t.Name) && !slices.Contains(choice.AcceptLoss, t.Name)
+		for chunk := (side.Chunk{}); !chunk.Last && searched; {
 			steps.Begin(awaitingDeletions)
 			var err error
 			if chunk, err = source.Scan(ctx, side.ScanRequest{Table: t, Range: chunk.Rest, MaxBytes: presumedBytes, KeysOnly: true, Sample: true}); err != nil {
