@@ -70,6 +70,7 @@ func TestOldRowsThatBreakACheckCanBeRestored(t *testing.T) {
 	restore("acct")
 	m.finishOnceFollowed()
 	restore("acct")
+	m.wantInvalid("acct_bal_check")(m.incrementField(1, "bal", -1))
 }
 
 func TestOldRowThatBreaksAJSONDomainComesBack(t *testing.T) {

@@ -135,9 +135,13 @@ func TestLongTextThatMissesAForbiddenPatternIsTaken(t *testing.T) {
 			}
 			texts = append(texts, string(text))
 		}
+		judged := 360 // characters, under two repeats that overlap
+		if strings.Count(pattern, ".*")+strings.Count(pattern, ".+") > 3 {
+			judged = 18
+		}
 		for _, text := range texts {
 			err := f.tryOp(record.Put, record.IntValue(0), record.TextValue(text)).Err
-			unjudged := err == nil && len(text) > 15
+			unjudged := err == nil && len([]rune(text)) > judged
 			f.require(unjudged || forbidden.MatchString(text) == errors.Is(err, side.ErrInvalid), "under !~ %s, %.500q gave %v", pattern, text, err)
 			f.ok(ignoringErr(err, side.ErrInvalid))
 		}
