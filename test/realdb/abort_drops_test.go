@@ -1,10 +1,14 @@
 package realdb
 
 import (
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestAbortKeepsTheRowsThatDifferAndDropsTheCopy(t *testing.T) {
@@ -39,4 +43,97 @@ func TestAbortDropsNoCopyOfWhatTheSourceHasLost(t *testing.T) {
 	}
 	m.start()
 	m.cutover()
+}
+
+func TestAbortRecordsTheForeignWritesThatNoWorkerHasRead(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	m.cli.Ready()
+	m.killWorkers()
+	m.did(m.admin.Collection("acct").InsertOne(t.Context(), bson.M{"_id": 5000, "bal": 1, "note": "only here"}))
+	m.cli.Must("abort")
+	if left := m.countInCopies(bson.M{}); left > 0 {
+		t.Errorf("%d documents are left", left)
+	}
+	m.wantForeign("report", 1, "only here")
+}
+
+func TestAbortRefusesOverMoreDriftThanIsOnRecord(t *testing.T) {
+	m := migrate(t, setup{schema: acct, file: "max_mismatches: 10"})
+	m.cli.Ready()
+	m.unlogged("DELETE FROM acct WHERE id > 1")
+	m.cli.Run("verify", "--full")
+	m.awaitBlocker("max_mismatches")
+	m.cli.Refused(`["source"]`, "abort")
+	m.wantDocuments(1000, "acct", bson.M{})
+	m.cli.Must("abort", "--accept-loss", "source")
+	m.start()
+	m.cutover()
+}
+
+func TestAbortDropsNoLastCopyOfATableThatIsGone(t *testing.T) {
+	m := migrate(t, setup{schema: acct + `CREATE TABLE fee (id int PRIMARY KEY, note text); INSERT INTO fee VALUES (1, 'only here');
+		CREATE TABLE scan (id int PRIMARY KEY, body text); INSERT INTO scan SELECT g, repeat('x', 1 << 20) FROM generate_series(1, 34) g`})
+	m.cli.Ready()
+	m.cli.Must("pause")
+	m.sql("DROP TABLE fee, scan; ALTER TABLE acct DROP CONSTRAINT acct_pkey")
+	m.cli.Refused(`["scan"]`, "abort")
+	m.wantDocuments(34, "scan", bson.M{})
+	m.cli.Must("abort", "--accept-loss", "scan")
+	if kept := slices.Compact(m.kept()); !slices.Equal(kept, []string{`target fee {"id":1,"note":"only here"}`}) {
+		t.Errorf("kept %.300q", kept)
+	}
+	m.sql("ALTER TABLE acct ADD PRIMARY KEY (id)")
+	m.start()
+	m.cutover()
+}
+
+// The record that knew of the stranded write is lost.
+func TestAbortUnderARecordThatIsBehindKeepsTheCopy(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	m.cutover()
+	m.cli.Ready()
+	putBack := m.keepControlDisks()
+	m.cli.Ready()
+	m.killWorkers()
+	m.set("acct", 1, bson.M{"bal": -77})
+	m.killTarget()
+	m.rollBackWithoutTarget()
+	m.restartMongo(m.mongo.Sets[0])
+	m.cli.AwaitStatus("tidemark stranded")
+	putBack()
+	m.awaitBlocker("by which the source is live")
+	m.cli.Must("abort")
+	if left := m.countInCopies(bson.M{"bal": -77}); left != 1 {
+		t.Errorf("%d documents have the stranded write", left)
+	}
+}
+
+func TestApplicationCannotReadACopyThatAnAbortHasKept(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	m.cli.Ready()
+	m.abortWithoutTarget()
+	m.restartMongo(m.mongo.Sets[0])
+	m.awaitHistory("cleaned up the target")
+	names, err := m.admin.ListCollectionNames(t.Context(), bson.M{"type": "collection", "name": bson.M{"$regex": "acct"}})
+	m.ok(err)
+	var verdict error
+	for _, name := range names {
+		if m.app.Collection(name).FindOne(t.Context(), bson.M{}).Err() == nil {
+			verdict = errors.New("the copy was read")
+		}
+	}
+	knownbug.Expect(t, "a user with rights to the whole database reads a copy that an abort could not drop", "was read", verdict)
+}
+
+func TestAbortKeepsARowThatTheSourceLostUnnoticed(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	m.cli.Ready()
+	m.cli.Must("pause") // no sweep runs
+	m.unlogged("DELETE FROM acct WHERE id = 1")
+	m.cli.Must("abort")
+	var verdict error
+	if len(m.kept()) == 0 && m.countInCopies(bson.M{"_id": 1}) == 0 {
+		verdict = errors.New("the row is nowhere")
+	}
+	knownbug.Expect(t, "abort drops the copy of a row whose silent loss no sweep has found", "nowhere", verdict)
 }

@@ -54,6 +54,8 @@ type FinishRequest struct {
 type FinishReport struct {
 	// Validated lists the collections that keep a validator, because a unique index needs it.
 	Validated []string `json:"validated,omitempty"`
+	// Removed lists, as COLLECTION.FIELD, the fields of dropped columns, which finish takes from the documents.
+	Removed []string `json:"removed,omitempty"`
 	// Claimed lists the tables whose writers must go on making claims.
 	Claimed []string `json:"claimed,omitempty"`
 	// Unchecked says which checks could not be made.

@@ -61,6 +61,9 @@ func remarks(report api.FinishReport) (text string) {
 	if len(report.Validated) > 0 {
 		text += fmt.Sprintf("\nThe collections %q keep a validator. It keeps their checks, and stops a duplicate that a unique index would miss because it is written in another way.", report.Validated)
 	}
+	if len(report.Removed) > 0 {
+		text += fmt.Sprintf("\nFinishing takes the fields %q from every document for good, since their columns were dropped.", report.Removed)
+	}
 	if len(report.Claimed) > 0 {
 		text += fmt.Sprintf("\nThe tables %q keep their claims and receipts. Whoever gives one of their rows a unique value must go on claiming it, as the gateway does.", report.Claimed)
 	}

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/core/api"
+	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
@@ -127,6 +129,7 @@ func (c *lastChecks) run(ctx context.Context, report *api.FinishReport) error {
 	}
 	if indexer := now.Sides.Target.As.Indexer; indexer != nil {
 		report.Validated = indexer.Validated()
+		report.Removed = retiredFields(now.Sides.Tables)
 	}
 	var wrong []string
 	if err := c.within(ctx, func(ctx context.Context) (err error) {
@@ -148,7 +151,7 @@ func (c *lastChecks) run(ctx context.Context, report *api.FinishReport) error {
 		}
 	}
 	if len(report.Unchecked) > 0 && unseen == nil {
-		if err := c.searchSourceLog(ctx, now); err != nil {
+		if err := c.searchStandbyLog(ctx, now); err != nil {
 			unchecked("the source's log could not be searched for foreign writes", err)
 		}
 	}
@@ -160,6 +163,15 @@ func (c *lastChecks) run(ctx context.Context, report *api.FinishReport) error {
 		return fmt.Errorf("look at the source's tables once more: %w", err)
 	}
 	return nil
+}
+
+func retiredFields(tables []*record.Table) (fields []string) {
+	for _, t := range tables {
+		for _, edit := range mapping.NewCodec(t).Retiring() {
+			fields = append(fields, t.Collection+"."+edit.From)
+		}
+	}
+	return fields
 }
 
 func (c *lastChecks) within(ctx context.Context, check func(context.Context) error) error {
@@ -185,8 +197,8 @@ func (c *lastChecks) prove(ctx context.Context) error {
 	return err
 }
 
-// searchSourceLog records the foreign writes that no worker will read.
-func (c *lastChecks) searchSourceLog(ctx context.Context, now schedule.Situation) error {
+// searchStandbyLog records the foreign writes that no worker will read.
+func (c *lastChecks) searchStandbyLog(ctx context.Context, now schedule.Situation) error {
 	var heads side.Positions
 	err := c.within(ctx, func(ctx context.Context) (err error) {
 		heads, err = side.Heads(ctx, now.Direction.Standby)

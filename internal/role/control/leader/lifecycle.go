@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/governor"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
+	"github.com/tidemark/tidemark/internal/role/control/schedule"
 	"github.com/tidemark/tidemark/internal/role/control/records"
 )
 
@@ -124,7 +125,11 @@ func (l *Leader) Abort(ctx context.Context, request api.AbortRequest) (api.Abort
 	if err := l.Warden.RefuseStranding(ctx); err != nil {
 		return api.AbortReport{}, err
 	}
-	spent, err := l.Schema.SpendCopy(ctx, request)
+	spent, err := l.Schema.SpendCopy(ctx, request, func(ctx context.Context, now schedule.Situation) error {
+		ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
+		defer cancel()
+		return (&lastChecks{Leader: l}).searchStandbyLog(ctx, now)
+	})
 	if err != nil {
 		return api.AbortReport{}, err
 	}
