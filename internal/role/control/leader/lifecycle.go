@@ -16,8 +16,8 @@ import (
 	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/governor"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
-	"github.com/tidemark/tidemark/internal/role/control/schedule"
 	"github.com/tidemark/tidemark/internal/role/control/records"
+	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
 const (

@@ -58,7 +58,9 @@ func (f *Follower) spareWholeCopy(ctx context.Context, now schedule.Situation, r
 	if err == nil {
 		err = f.spareLastCopies(ctx, now, s, request)
 	}
-	missing := slices.DeleteFunc(slices.Clone(now.Sides.Tables), func(t *record.Table) bool { return !atRiskOf(request)(t.Name) || s.tables[t.Name] != nil || s.renamed(t) })
+	missing := slices.DeleteFunc(slices.Clone(now.Sides.Tables), func(t *record.Table) bool {
+		return !atRiskOf(request)(t.Name) || s.tables[t.Name] != nil || s.renamed(t)
+	})
 	if err != nil || len(missing) == 0 {
 		return err
 	} else if err := s.findUnfit(ctx, now.Sides.Source); err != nil {
