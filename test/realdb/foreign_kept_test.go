@@ -17,11 +17,12 @@ func TestForeignWriteThatWasNotDismissedOutlastsTheNextStart(t *testing.T) {
 	m := migrate(t, setup{schema: acct})
 	m.did(m.admin.Collection("acct").UpdateByID(t.Context(), int64(1), bson.M{"$set": bson.M{"bal": int64(77)}}))
 	m.wantForeign("verify", 1)
+	m.awaitMismatches("acct [1]") // so that the abort keeps the row too
 	m.cli.Must("abort")
 	m.start()
 	m.cli.Ready()
 	m.wantForeign("verify", 0)
-	if got := m.kept(); !slices.Equal(got, []string{`target acct {"bal":77}`}) {
+	if got := m.kept(); !slices.Equal(got, []string{`target acct {"id":1,"bal":77,"note":"x"}`, `target acct {"bal":77}`}) {
 		t.Errorf("kept %q", got)
 	}
 }
