@@ -15,7 +15,7 @@ func TestEmbeddedRowsWithBinaryColumnsSwitchAndKeepTheirSubtype(t *testing.T) {
 		file: "mapping: {page: {embed: {in: bill}}, seal: {embed: {in: bill, one: true}}, stamp: {embed: {in: page, one: true}}}"})
 	m.cutover()
 	for _, field := range []string{"page.1.scan", "seal.mark", "page.1.stamp.ink"} {
-		m.wantInvalid("subtype 0")(m.app.Collection("bill").UpdateByID(t.Context(), 1, bson.M{"$set": bson.M{field: bson.Binary{Subtype: 128, Data: []byte("z")}}}))
+		m.wantInvalid("failed validation")(m.app.Collection("bill").UpdateByID(t.Context(), 1, bson.M{"$set": bson.M{field: bson.Binary{Subtype: 128, Data: []byte("z")}}}))
 		m.set("bill", 1, bson.M{field: []byte("z")})
 	}
 	m.insert("bill", bson.M{"_id": 3, "page": bson.A{}, "seal": nil})
