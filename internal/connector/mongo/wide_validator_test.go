@@ -103,7 +103,7 @@ func TestOnePassTakesJustWhatItsSchemaDoes(t *testing.T) {
 		"", "ok", "éé", "long", "a\x00", "1.5", "10.0.0.1", bson.Symbol("ok"), []byte("ab"), now, bson.A{}, bson.A{1}, bson.A{"ok"}, bson.A{doc("v", 1)}, bson.Undefined{},
 		doc(), doc("v", 1), doc("v", "ok"), doc("v", nil), doc("v", 1, "w", 1), doc("date", now, "micros", 5), doc("date", now, "micros", 1000), doc("date", now), doc("date", now, "micros", 5, "x", 1),
 	}
-	documents := []bson.D{doc("_id", -1), doc("_id", -2, "other", 1)}
+	documents := []bson.D{doc("_id", -1), doc("_id", -2, "other", 1), doc("_id", -3, mapping.BlankField, 1), doc("_id", -4, "other.ts", 1), doc("_id", -5, mapping.BlankField, 1, "other", 1)}
 	for i, value := range values {
 		documents = append(documents, doc("_id", 2*i, "v", value), doc("_id", 2*i+1, "v", doc("v", value)))
 	}
@@ -125,7 +125,7 @@ func TestOnePassTakesJustWhatItsSchemaDoes(t *testing.T) {
 	} {
 		for i := range 4 {
 			column.Name, column.NotNull, column.Field = "v", i%2 == 0, []string{"v", "v"}[:1+i/2]
-			codec := mapping.NewCodec(&record.Table{Name: "t", Key: []int{0}, Columns: []record.Column{{Name: "id", Type: record.Int32}, column}})
+			codec := mapping.NewCodec(&record.Table{Name: "t", Key: []int{0}, Columns: []record.Column{{Name: "id", Type: record.Int32}, column}, Retired: []string{mapping.BlankField}})
 			schema := codec.Schema()
 			quick, left := codec.InOnePass(schema, slices.Repeat([]any{false}, 100))
 			if got, want := matching(append(quick, doc("$jsonSchema", doc("properties", append(doc(), left...)))...)), matching(doc("$jsonSchema", schema)); got != want {

@@ -115,10 +115,12 @@ func keywordOf(schema bson.D, name string) any {
 func (t *translator) fields(schema bson.D, document, prefix string) (tests []any, left bson.D) {
 	properties, _ := keywordOf(schema, "properties").(bson.D)
 	required, _ := keywordOf(schema, "required").([]string)
-	known := bson.D{}
+	known, dotted := bson.D{}, []string(nil)
 	for _, property := range properties {
 		own, field := translator{searches: 1}, prefix+property.Key
-		if !strings.Contains(property.Key, ".") { // A retired path can have one, and no expression can make such a name.
+		if strings.Contains(property.Key, ".") { // as BlankField has
+			dotted = append(dotted, property.Key)
+		} else {
 			known = append(known, bson.E{Key: property.Key, Value: field})
 		}
 		if test := own.holds(property.Value.(bson.D), field, !slices.Contains(required, property.Key)); !own.failed {
@@ -126,6 +128,11 @@ func (t *translator) fields(schema bson.D, document, prefix string) (tests []any
 		} else if left = append(left, property); slices.Contains(required, property.Key) {
 			tests = append(tests, op("$not", hasType(field, "missing")))
 		}
+	}
+	for _, name := range dotted {
+		named := bson.E{Key: "field", Value: literal(name)}
+		value := bson.D{{Key: "$getField", Value: bson.D{named, {Key: "input", Value: document}}}}
+		known = bson.D{{Key: "$setField", Value: bson.D{named, {Key: "input", Value: known}, {Key: "value", Value: value}}}}
 	}
 	// Each document of a Schema has only its properties, by additionalProperties or by maxProperties. Any other field, or one twice, adds to its size.
 	return append([]any{op("$eq", op("$bsonSize", known), op("$bsonSize", document))}, tests...), left
