@@ -54,7 +54,7 @@ func TestAbortRecordsTheForeignWritesThatNoWorkerHasRead(t *testing.T) {
 	if left := m.countInCopies(bson.M{}); left > 0 {
 		t.Errorf("%d documents are left", left)
 	}
-	m.wantForeign("report", 1, "only here")
+	m.wantForeign("verify", 1, "only here")
 }
 
 func TestAbortRefusesOverMoreDriftThanIsOnRecord(t *testing.T) {
