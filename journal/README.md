@@ -169,7 +169,7 @@ Each entry is one design decision, with the options, their numbers and the choic
 
 ## Rollback, embedding, claims and speed
 
-These entries were written of commit `19f48e5a`, before it was merged with the fixes of v0.6.0.
+These entries were written of commit `19f48e5a`, before [it was merged](merging-the-work-that-was-set-aside.md) with the fixes of v0.6.0.
 
 - [Closing a client took 10 s, and refused a cutover](a-disconnect-that-waited-for-a-heartbeat-first-design.md)
 - [A feed that opened beside its rival lost the cut, and two tests that assumed an order](a-feed-that-opens-beside-its-rival.md)
