@@ -33,15 +33,19 @@ func (s *Side) TakesTurns(txn side.Txn) bool {
 
 // Execute runs each shard's transactions at once, and then those that span shards.
 func (s *Side) Execute(ctx context.Context, knownAttempt uint64, txns []side.Txn) []side.Outcome {
-	outcomes := make([]side.Outcome, len(txns))
-	var block blockSighting
-	rights, err := s.currentRights(ctx)
-	if err == nil {
-		block, err = s.lastingBlock(ctx, txns)
-	}
+	return s.underRights(ctx, txns, func(rights access.Rights) []side.Outcome { return s.executeBatch(ctx, knownAttempt, rights, txns) })
+}
+
+func allUnavailable(txns []side.Txn, cause error) []side.Outcome {
+	return slices.Repeat([]side.Outcome{{Err: fmt.Errorf("%w: %w", side.ErrUnavailable, cause)}}, len(txns))
+}
+
+func (s *Side) executeBatch(ctx context.Context, knownAttempt uint64, rights access.Rights, txns []side.Txn) []side.Outcome {
+	block, err := s.lastingBlock(ctx, txns)
 	if err != nil {
-		return slices.Repeat([]side.Outcome{{Err: fmt.Errorf("%w: %w", side.ErrUnavailable, err)}}, len(txns))
+		return allUnavailable(txns, err)
 	}
+	outcomes := make([]side.Outcome, len(txns))
 	note, room := sync.OnceValues(func() (uint64, error) { return s.note(ctx) }), side.RoomFor(ctx).Left()
 	for _, shares := range s.divide(txns) {
 		fanout.All(len(shares), fanout.NoLimit, func(n int) error {

@@ -2,9 +2,11 @@ package mongo
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
@@ -15,7 +17,7 @@ import (
 )
 
 func TestGatewayObeysAtOnce(t *testing.T) {
-	runAlone(t, map[string]func(*fixture){"AChangeOfRights": gatewayFollowsRights, "AnOperatorsBlock": gatewayObeysABlock})
+	runAlone(t, map[string]func(*fixture){"AChangeOfRights": gatewayFollowsRights, "AChangeOfALargeRole": readsFollowALargeRole, "AnOperatorsBlock": gatewayObeysABlock})
 }
 
 // finishAndServe opens the side as a gateway does once the migration has ended.
@@ -57,6 +59,60 @@ func gatewayFollowsRights(f *fixture) {
 		f.addUser(f.database.Name, mongotest.AppUser, "readWrite")
 		want(stage+", with a new user", nil)
 		f.finishAndServe()
+	}
+}
+
+// Reads run before their reading of the rights has ended, and while other batches keep readings under way.
+func readsFollowALargeRole(f *fixture) {
+	reads, others := bson.A{f.on("accounts", "find")}, bson.A{}
+	for i := range 1000 {
+		others = append(others, f.on(fmt.Sprint("other", i), "find"))
+	}
+	f.live().pay()
+	f.finishAndServe()
+	f.run(f.admin, "createRole", "inner", "privileges", reads, "roles", bson.A{})
+	f.run(f.admin, "createRole", "teller", "privileges", others, "roles", bson.A{"inner"})
+	f.run(f.admin, "updateUser", mongotest.AppUser, "roles", bson.A{"teller"})
+	get := f.op(record.Get, 1, nil)
+	surveyed, err := f.side.readRights(f.ctx)
+	f.ok(err)
+	first, err := surveyed.Refresh(f.ctx)
+	f.ok(err)
+	second, err := first.Refresh(f.ctx)
+	f.require(second == first, "rights that had not changed were decoded again (%v)", err)
+
+	var stopped atomic.Bool
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer stopped.Store(true)
+	for beside := range 4 {
+		f.ok(f.execute(get).Err)
+		f.run(f.admin, "revokePrivilegesFromRole", "inner", "privileges", reads)
+		outcome := f.execute(get)
+		f.require(errors.Is(outcome.Err, side.ErrForbidden) && len(outcome.Rows) == 0, "beside %d readers, a read without the right gave %v", beside, outcome)
+		f.run(f.admin, "grantPrivilegesToRole", "inner", "privileges", reads)
+		f.ok(f.execute(get).Err)
+		readers.Go(func() {
+			for !stopped.Load() {
+				f.execute(get)
+			}
+		})
+	}
+}
+
+// No user's rights bound this gateway, so only its look for a block asks the config servers.
+func TestGatewayAsFenceWritesWhileTheConfigServersAreSilent(t *testing.T) {
+	t.Parallel()
+	f := soleFixture(t, mongotest.Options{Shards: 1}).underTheGateway().live()
+	f.finishAndServe()
+	put := f.op(record.Put, 1, account(1, 0, "x"))
+	f.ok(f.cluster.HoldCaches(f.ctx))
+	for range 40 { // The driver picks a router at random, and each needs the config servers for its own first write.
+		f.ok(f.execute(put).Err)
+	}
+	f.ok(f.cluster.Config.Members[0].Pause())
+	for began := time.Now(); time.Since(began) < readingStale+readingOverdue; {
+		f.ok(f.execute(put).Err)
 	}
 }
 

@@ -30,11 +30,12 @@ type blockSighting struct {
 
 func (b blockSighting) stops(st *state) bool { return b.found && (b.reasoned || !st.Block.ours()) }
 
+// sightBlock goes by its last look for as long as the config servers are silent, since only they can set or lift a block.
 func (s *Side) sightBlock(ctx context.Context) (blockSighting, error) {
 	if last := s.rights.blocks.last(); time.Now().Before(last.blindUntil) {
 		return last, nil
 	}
-	sighting, err := s.rights.blocks.fresh(ctx, s.readingPatience(), func(ctx context.Context) (blockSighting, error) {
+	sighting, err := s.rights.blocks.since(ctx, s.rights.blocks.arriveBeforeSilence(), s.readingPatience(), func(ctx context.Context) (blockSighting, error) {
 		var r blockRecord
 		err := s.client.Database("config").Collection(blockRecords).FindOne(ctx, doc()).Decode(&r)
 		if hasCode(err, codeUnauthorized) {

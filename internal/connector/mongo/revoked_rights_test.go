@@ -53,9 +53,17 @@ func TestGatewayThatCannotReadRightsHonoursNoRevokedOne(t *testing.T) {
 			time.Sleep(step.after)
 			began := time.Now()
 			ctx, cancel := context.WithTimeout(t.Context(), callTime)
-			rights, err := known.fresh(ctx, patience, step.read)
+			rights, err := known.since(ctx, known.arrive(), patience, step.read)
 			if cancel(); len(rights) != step.users || (err != nil) != (step.users == 0) || time.Since(began) != step.waits {
 				t.Errorf("step %d gave the rights of %d users after %v (%v)", i, len(rights), time.Since(began), err)
+			}
+		}
+		time.Sleep(readingTimeout)
+		for i, read := range []rightsReader{ofUsers(5, 0), fail, hang} { // as on a replica set
+			ctx, cancel := context.WithTimeout(t.Context(), callTime)
+			rights, err := known.since(ctx, known.arrive(), 0, read)
+			if cancel(); (err == nil) != (i == 0) {
+				t.Errorf("without patience, step %d gave the rights of %d users (%v)", i, len(rights), err)
 			}
 		}
 		time.Sleep(readingTimeout) // for the last readings to end

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
@@ -23,8 +24,11 @@ var actionsOf = [...][]string{
 
 // knownRights is what decides whether the application could do what it asks of the gateway.
 type knownRights struct {
-	holdings sharedReading[*access.Holdings]
-	blocks   sharedReading[blockSighting]
+	// A survey reads all the users and roles, and holdings only those that the last one found to matter.
+	surveys, holdings sharedReading[*access.Holdings]
+	blocks            sharedReading[blockSighting]
+	// readers counts the batches under way that only read.
+	readers atomic.Int64
 }
 
 // Ping implements side.Pinger.
@@ -33,25 +37,61 @@ func (s *Side) Ping(ctx context.Context) error {
 	return err
 }
 
-// currentRights returns the rights by which to judge the transactions that have come. A MongoDB session cannot take on another
+// underRights runs a batch under the rights that a reading finds which begins after it came. A MongoDB session cannot take on another
 // user's. It needs no right to users unless some wave's users bound the gateway.
-func (s *Side) currentRights(ctx context.Context) (access.Rights, error) {
+//
+// A batch that only reads runs first, under the rights last known, and its outcomes count if that reading agrees. So one
+// reading serves all the batches that are under way, and most find that it has ended before them.
+func (s *Side) underRights(ctx context.Context, txns []side.Txn, run func(access.Rights) []side.Outcome) (outcomes []side.Outcome) {
 	if len(s.gatewayUsers()) == 0 || side.HasOwnRights(ctx) {
-		return nil, nil
+		return run(nil)
 	}
-	found, err := s.rights.holdings.fresh(ctx, s.readingPatience(), s.readRights)
+	holdings := &s.rights.holdings
+	came, assumed := holdings.arrive(), holdings.last()
+	if assumed != nil && !slices.ContainsFunc(txns, side.Txn.Writes) {
+		if s.rights.readers.Add(1) == 1 { // No other batch would ask meanwhile.
+			holdings.prompt(ctx, s.readRights)
+		}
+		outcomes = run(assumed.Rights)
+		s.rights.readers.Add(-1)
+	}
+	found, err := holdings.since(ctx, came, s.readingPatience(), s.readRights)
 	if err != nil {
-		return nil, fmt.Errorf("read the application's rights: %w", err)
+		return allUnavailable(txns, fmt.Errorf("read the application's rights: %w", err))
 	}
-	return found.Rights, nil
+	differ := func(txn side.Txn) bool {
+		return (s.permit(assumed.Rights, txn) == nil) != (s.permit(found.Rights, txn) == nil)
+	}
+	if outcomes == nil || found != assumed && slices.ContainsFunc(txns, differ) {
+		return run(found.Rights)
+	}
+	return outcomes
 }
 
+// readRights has the next survey run beside the traffic, since that takes longer the more users and roles there are.
 func (s *Side) readRights(ctx context.Context) (*access.Holdings, error) {
-	if last := s.rights.holdings.last(); last != nil && time.Since(last.Surveyed) < readingStale {
+	last := s.rights.holdings.last()
+	if surveyed := s.rights.surveys.last(); last == nil || surveyed != nil && surveyed.Surveyed.After(last.Surveyed) {
+		last = surveyed
+	}
+	if last != nil && time.Since(last.Surveyed) < readingStale {
+		if time.Since(last.Surveyed) > readingStale/2 {
+			s.rights.surveys.prompt(ctx, func(ctx context.Context) (*access.Holdings, error) {
+				found, err := s.surveyRights(ctx)
+				if err != nil {
+					return nil, err
+				}
+				return found.Refresh(ctx) // The first decodes the roles.
+			})
+		}
 		if found, err := last.Refresh(ctx); !errors.Is(err, access.ErrOtherRoles) {
 			return found, err
 		}
 	}
+	return s.surveyRights(ctx)
+}
+
+func (s *Side) surveyRights(ctx context.Context) (*access.Holdings, error) {
 	v, err := s.readView(ctx)
 	if err != nil {
 		return nil, err

@@ -20,7 +20,7 @@ type sharedReading[T any] struct {
 	mu sync.Mutex
 	// latest may be under way. good is the latest that has succeeded.
 	latest, good *round[T]
-	// unanswered is when the first reading after good began.
+	// unanswered is when the first reading after good began, or the first after a long rest.
 	unanswered time.Time
 }
 
@@ -45,13 +45,51 @@ func (s *sharedReading[T]) last() (value T) {
 	return value
 }
 
-// fresh waits for a reading. With patience, it makes do with a recent one once the server has given none for that long.
-func (s *sharedReading[T]) fresh(ctx context.Context, patience time.Duration, read func(context.Context) (T, error)) (none T, _ error) {
+// arrival is when a call came, and the number of the last reading that had begun by then.
+type arrival struct {
+	at     time.Time
+	before int
+}
+
+func (s *sharedReading[T]) arrive() arrival {
 	s.mu.Lock()
-	came, before := time.Now(), 0
-	if s.latest != nil {
-		before = s.latest.number
+	defer s.mu.Unlock()
+	if s.latest == nil {
+		return arrival{at: time.Now()}
 	}
+	return arrival{time.Now(), s.latest.number}
+}
+
+// arriveBeforeSilence dates a call back to when the server fell silent, if it has been asked ever since.
+// The reading from just before then serves for as long as that lasts.
+func (s *sharedReading[T]) arriveBeforeSilence() arrival {
+	call := s.arrive()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.silent() {
+		call.at = s.unanswered
+	}
+	return call
+}
+
+// silent needs the lock.
+func (s *sharedReading[T]) silent() bool {
+	return s.latest != s.good && time.Since(s.latest.began) <= readingStale
+}
+
+// prompt begins a reading unless one is under way, and does not wait for it.
+func (s *sharedReading[T]) prompt(ctx context.Context, read func(context.Context) (T, error)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.latest == nil || s.latest.ended {
+		s.begin(ctx, read)
+	}
+}
+
+// since waits for a reading that began after a call came. With patience, it makes do with a recent one once the server has given none for that long.
+func (s *sharedReading[T]) since(ctx context.Context, call arrival, patience time.Duration, read func(context.Context) (T, error)) (none T, _ error) {
+	came, before := call.at, call.before
+	s.mu.Lock()
 	for awaited := new(round[T]); ; s.mu.Lock() {
 		good, failed := s.good, awaited.number > before && awaited.err != nil
 		if good != nil && good.number > before {
@@ -85,7 +123,7 @@ func (s *sharedReading[T]) fresh(ctx context.Context, patience time.Duration, re
 // begin needs the lock.
 func (s *sharedReading[T]) begin(ctx context.Context, read func(context.Context) (T, error)) {
 	r := &round[T]{number: 1, began: time.Now(), done: make(chan struct{})}
-	if s.latest == s.good {
+	if !s.silent() {
 		s.unanswered = r.began
 	}
 	if s.latest != nil {

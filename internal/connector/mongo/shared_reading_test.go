@@ -2,6 +2,8 @@ package mongo
 
 import (
 	"context"
+	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,7 +21,7 @@ func TestCallsShareAReadingThatBeganAfterThem(t *testing.T) {
 			time.Sleep(readingTime / 100)
 			all.Go(func() {
 				before := readings.Load()
-				got, err := shared.fresh(t.Context(), 0, func(context.Context) (int64, error) {
+				got, err := shared.since(t.Context(), shared.arrive(), 0, func(context.Context) (int64, error) {
 					defer time.Sleep(readingTime)
 					return readings.Add(1), nil
 				})
@@ -30,6 +32,40 @@ func TestCallsShareAReadingThatBeganAfterThem(t *testing.T) {
 		}
 		if all.Wait(); readings.Load() > calls/100+2 {
 			t.Errorf("%d calls took %d readings", calls, readings.Load())
+		}
+	})
+}
+
+func TestCallsThatAskAfterTheirWorkShareOneReading(t *testing.T) {
+	var shared sharedReading[int64]
+	var readings atomic.Int64
+	read := func(context.Context) (int64, error) { return readings.Add(1), nil }
+	for want := int64(1); want <= 2; want++ {
+		for _, call := range []arrival{shared.arrive(), shared.arrive(), shared.arrive()} {
+			if got, err := shared.since(t.Context(), call, 0, read); got != want || err != nil {
+				t.Errorf("a call got reading %d, not %d (%v)", got, want, err)
+			}
+		}
+	}
+}
+
+func TestReadingOutlastsASilenceThatWasWatchedThroughout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var shared sharedReading[int]
+		ask := func(answer int, failure error) (int, error) {
+			return shared.since(t.Context(), shared.arriveBeforeSilence(), readingOverdue/2, func(context.Context) (int, error) { return answer, failure })
+		}
+		for i, failure := range append([]error{nil}, slices.Repeat([]error{io.EOF}, 10)...) {
+			if got, err := ask(1, failure); got != 1 || err != nil {
+				t.Errorf("call %d got %d (%v)", i, got, err)
+			}
+			time.Sleep(readingStale / 2)
+		}
+		time.Sleep(readingStale) // The server may have answered others meanwhile.
+		for range 2 {
+			if got, err := ask(0, io.EOF); err == nil {
+				t.Errorf("after a rest, a call got %d", got)
+			}
 		}
 	})
 }

@@ -1,7 +1,9 @@
 package mongo
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -30,11 +32,30 @@ func TestPlainDriverCannotDeleteAfterARollbackUnderTheGatewayAsFence(t *testing.
 			f.moveFence(step)
 			f.wantBlockedTo(step.String(), db)
 		}
+		f.rolledBack().moveFence(side.Sealed)
+		f.ok(f.side.OpenSealed(f.ctx, 0, f.attempt))
+		f.wantBlockedTo("after the opening of a sealed side", db)
 		f.setBlockByHand(false)
 		f.keep()
 		f.wantBlockedTo("after someone has lifted the block", db)
 		f.ok(f.side.Retire(f.ctx, true))
 		f.wantBlocked("finished", false)
+	}})
+}
+
+func TestReportBesideAStandingBlockHoldsUpNoSwitch(t *testing.T) {
+	runAlone(t, map[string]func(*fixture){"RollbackThatIsGivenUp": func(f *fixture) {
+		db := f.underTheGateway().live().entrances()[0]
+		report := f.begin(db)
+		f.okay(db.Collection("accounts").CountDocuments(report, doc()))
+		promised, cancel := context.WithTimeout(f.ctx, 5*time.Second)
+		defer cancel()
+		f.attempt++
+		for _, step := range []side.FenceStep{side.Frozen, side.Live} {
+			f.okay(f.side.MoveFence(promised, 0, side.Fence{Attempt: f.attempt, Step: step}))
+		}
+		f.ok(f.side.Execute(promised, f.attempt, []side.Txn{{f.op(record.Put, 1, account(1, 0, "x"))}})[0].Err)
+		f.wantBlockedTo("live again", db)
 	}})
 }
 

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"hash/maphash"
 	"maps"
 	"slices"
 	"strings"
 	"time"
 
+	"go.mongodb.org/mongo-driver/v2/bson"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
@@ -37,6 +39,8 @@ type Holdings struct {
 	// logins are the users that the names may mean, and sources the roles that decide their rights.
 	logins  []UserName
 	sources []RoleName
+	// digests are those of the users and the roles as Refresh read them.
+	digests [2]uint64
 }
 
 // HoldingsOf reads all the users and roles.
@@ -62,34 +66,70 @@ func (f Fence) HoldingsOf(ctx context.Context, names []string) (_ *Holdings, err
 	return h, nil
 }
 
-// Refresh reads only those users and their own roles, in one round trip.
+// Refresh reads only those users and their own roles, in one round trip. It returns h if they are as they were,
+// and then decodes nothing, which for a role of thousands of collections takes several times as long as reading it.
 func (h *Holdings) Refresh(ctx context.Context) (*Holdings, error) {
-	var users struct{ Users []User }
-	var reply struct{ Roles []role }
+	var ofUsers, ofRoles struct{ Users, Roles bson.RawValue }
 	s := *h.survey
 	custom := slices.DeleteFunc(slices.Clone(h.sources), func(name RoleName) bool { return s.rolesOf(name.DB)[name.Role].Builtin })
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.admin().RunCommand(ctx, call.Doc("usersInfo", h.logins)).Decode(&users) })
+	group.Go(func() error { return s.admin().RunCommand(ctx, call.Doc("usersInfo", h.logins)).Decode(&ofUsers) })
 	if len(custom) > 0 {
 		group.Go(func() error {
-			return s.admin().RunCommand(ctx, call.Doc("rolesInfo", custom, "showPrivileges", true)).Decode(&reply)
+			return s.admin().RunCommand(ctx, call.Doc("rolesInfo", custom, "showPrivileges", true)).Decode(&ofRoles)
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	s.users = slices.DeleteFunc(users.Users, func(user User) bool { return slices.Contains(s.login.Users, user.Name) })
+	digests := [2]uint64{digest(ofUsers.Users), digest(ofRoles.Roles)}
+	if digests == h.digests {
+		return h, nil
+	}
+	var users []User
+	var found []role
+	err := ofUsers.Users.Unmarshal(&users)
+	if err == nil && len(custom) > 0 {
+		err = ofRoles.Roles.Unmarshal(&found)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.users = slices.DeleteFunc(users, func(user User) bool { return slices.Contains(s.login.Users, user.Name) })
 	s.roles, s.outer = maps.Clone(s.roles), maps.Clone(s.outer)
 	for _, name := range custom {
 		delete(s.rolesOf(name.DB), name.Role)
 	}
-	for _, r := range reply.Roles {
+	for _, r := range found {
 		s.rolesOf(r.Name.DB)[r.Name.Role] = r
 	}
 	if !slices.Equal(s.sources(), h.sources) {
 		return nil, ErrOtherRoles
 	}
-	return &Holdings{Rights: s.rightsOf(h.names), Surveyed: h.Surveyed, names: h.names, survey: &s, logins: h.logins, sources: h.sources}, nil
+	return &Holdings{Rights: s.rightsOf(h.names), Surveyed: h.Surveyed, names: h.names, survey: &s, logins: h.logins, sources: h.sources, digests: digests}, nil
+}
+
+var digestSeed = maphash.MakeSeed()
+
+// digest tells lists of users or roles apart, whatever their order and that of their own lists, which the server does not keep.
+func digest(list bson.RawValue) uint64 {
+	documents, _ := bson.RawArray(list.Value).Values() // There are none if no role was asked for.
+	sum := maphash.Comparable(digestSeed, len(documents))
+	for _, document := range documents {
+		fields, _ := document.Document().Elements()
+		var own uint64
+		for _, field := range fields {
+			name, values := maphash.String(digestSeed, field.Key()), []bson.RawValue{field.Value()}
+			if array, ok := field.Value().ArrayOK(); ok {
+				values, _ = array.Values()
+			}
+			for _, value := range values {
+				own += maphash.Comparable(digestSeed, [2]uint64{name, maphash.Bytes(digestSeed, value.Value)})
+			}
+		}
+		sum += maphash.Comparable(digestSeed, own)
+	}
+	return sum
 }
 
 func (s *survey) rolesOf(db string) roles {
