@@ -45,6 +45,7 @@ If no new connection can be made within 2 s, the open ones are used.
 | **A request to cancel a statement** | It comes on a new connection and needs no login. If a waiting statement on the known primary is cancelled, the address still leads there |
 
 The statement traps its cancellation, so the server logs nothing. If the request does not arrive, or a pooler hands out the keys, the gateway logs in as before.
+At first the requests waited for each new try, so behind a proxy that dropped them one took a second every six seconds. A try now runs beside the logins until one is heard.
 300 reads of a lone client through a proxy written in Python made 4 sessions in place of 301, and took a median of 8.1 ms in place of 14.4. Without archiving they took 1.8 ms, and 2.4 before (one run each, on three busy cores).
 The rest is the new connection and the server's fork for it, which any proof of where an address leads has to pay.
 

@@ -1,8 +1,12 @@
 package postgres_test
 
 import (
+	"bufio"
 	"context"
+	"encoding/binary"
 	"fmt"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -138,4 +142,34 @@ func TestGatewayBehindAForwardedPortLogsInForNoRequest(t *testing.T) {
 	}
 	made := logins() - before
 	f.require(made < requests/5, "%d reads made %d sessions", requests, made)
+}
+
+func TestGatewayWaitsForNoCancelRequestThatAProxyDrops(t *testing.T) {
+	const cancelRequest = 80877102
+	t.Parallel()
+	f := prepared(t, ownDatabase(t, "archive_mode = on", "archive_command = 'true'"), acct)
+	var served atomic.Int64
+	meanwhile := make(chan int64, 100)
+	port := f.listen(func(client net.Conn) {
+		defer client.Close()
+		from := bufio.NewReader(client)
+		if head, err := from.Peek(8); err == nil && binary.BigEndian.Uint32(head[4:]) == cancelRequest {
+			before := served.Load()
+			_, _ = io.Copy(io.Discard, from) // until it is given up
+			meanwhile <- served.Load() - before
+		} else if server, err := net.Dial("tcp", fmt.Sprint("127.0.0.1:", f.server.Port)); err == nil {
+			go func() { _, _ = io.Copy(server, from); server.Close() }()
+			_, _ = io.Copy(client, server)
+		}
+	})
+	f.config.URL = strings.Replace(f.config.URL, fmt.Sprint(":", f.server.Port), fmt.Sprint(":", port), 1)
+	f.config.ServeOnly = true
+	f.side = f.open()
+	f.eventually(func() bool {
+		f.ok(f.execute(f.op(record.Get, "acct", 1)).Err)
+		served.Add(1)
+		return len(meanwhile) > 0
+	})
+	reads := <-meanwhile
+	f.require(reads > 1, "%d reads were served while a cancel request went unheard", reads)
 }

@@ -15,14 +15,14 @@ import (
 const (
 	// ringTimeout is how long a ring may take, after which a login says where the address leads.
 	ringTimeout = time.Second
-	// A login is still made every loginGap, and for that long after a ring that was not heard.
+	// A login is still made every loginGap. A bell that was not heard is tried again that often.
 	loginGap = 5 * time.Second
 
 	// awaitRing says when it is ready, and when it is cancelled. It traps that, so that the server logs nothing.
 	awaitRing = `DO $$BEGIN RAISE INFO 'ready'; PERFORM pg_catalog.pg_sleep(2); EXCEPTION WHEN query_canceled THEN RAISE INFO 'rung'; END$$`
 )
 
-// bell is a session on one run of a primary, which waits to be cancelled. Only an errand of its server uses it.
+// bell is a session on one run of a primary, which waits to be cancelled. Only one errand of its server uses it at a time.
 type bell struct {
 	conn *pgconn.PgConn
 	on   sighting
@@ -30,7 +30,24 @@ type bell struct {
 
 // ringable reports whether a ring may stand for a login.
 func (s *server) ringable() bool {
-	return s.seen.primary && s.err == nil && time.Since(s.looked) < 2*loginGap && time.Since(s.unheard) > loginGap
+	return s.seen.primary && s.err == nil && time.Since(s.looked) < 2*loginGap && s.heard
+}
+
+// tryBell finds out whether rings get through. No request waits for that, since a proxy may drop every one.
+func (f *Finder) tryBell(s *server) {
+	if s.heard || !s.seen.primary || time.Since(s.unheard) < loginGap {
+		return
+	}
+	heard, config := false, f.config.Copy()
+	s.aim(config)
+	f.send(&s.trial, time.Now(), func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, ringTimeout)
+		defer cancel()
+		if heard = s.bell.hang(ctx, config) && s.bell.ring(ctx); !heard {
+			s.bell.remove(ctx)
+		}
+		return nil
+	}, func() { s.heard, s.unheard = heard, time.Now() })
 }
 
 // ring asks whether a server's address still leads to the primary that was seen there.
@@ -52,7 +69,7 @@ func (f *Finder) ring(s *server, asked time.Time) {
 		return nil
 	}, func() {
 		if !heard {
-			s.unheard = time.Now()
+			s.heard, s.unheard = false, time.Now()
 		} else if s.seen == seen {
 			s.note(seen, asked)
 		}

@@ -59,6 +59,7 @@ func (f *Finder) redial(s *server, began time.Time) (awaited bool) {
 		f.ring(s, time.Now())
 	} else {
 		f.look(s, time.Now())
+		f.tryBell(s)
 	}
 	return !s.silent && state.Code(s.err) != tooManyConnections && time.Since(began) < redialWait
 }

@@ -59,8 +59,11 @@ type server struct {
 	stopped bool
 	// fixed says that the address is known not to be one that a proxy may move to a standby.
 	fixed bool
-	// bell saves a login for each look at one that is not. looked is when the last login was made, and unheard when a ring last failed.
+	// bell saves a login for each look at one that is not. looked is when the last login was made.
+	// heard says that the last ring got through. Until one does, trial makes them, and unheard is when it last did.
 	bell            bell
+	heard           bool
+	trial           errand
 	looked, unheard time.Time
 }
 
