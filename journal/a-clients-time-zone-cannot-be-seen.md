@@ -17,6 +17,7 @@ We concluded that no fix can work without the operator's word. That was wrong: t
 
 A note says whether the client had set the value. One that it had not stands for the default of the moment, so a later `ALTER ROLE` still counts, and ends a disagreement.
 Two zones with the same offsets are one, since drivers spell UTC in several ways. Clients that really disagree have no one right answer, so where a check or a trigger could tell, the cutover needs the operator's word.
+At first any check of a time counted, even `ends > starts`. Now only one that calls something which is not immutable does. A trigger's text cannot be judged so, and always counts.
 
 **Cost.** None could be measured, as the best of five runs. A write statement that finds no row took 3.5 µs, and 3.6 before. A read through the gateway took 1.3 ms, as before.
 

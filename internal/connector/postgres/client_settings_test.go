@@ -42,9 +42,13 @@ func TestOpenSessionsOfTheGatewayTakeUpWhatClientsSet(t *testing.T) {
 }
 
 func TestClientsThatDisagreeAreARiskOnlyWhereATableCanTell(t *testing.T) {
-	for schema, risky := range map[string]bool{opening: true, "CREATE TABLE t (id int PRIMARY KEY CHECK (id > 0), at timestamptz)": false} {
-		t.Run(fmt.Sprint(risky), func(t *testing.T) {
-			f := parallel(t, schema)
+	for check, risky := range map[string]bool{
+		"extract(hour FROM at) = 9": true, "at::date > '2000-01-01'": true, "at > '2000-01-01'::date": true, "at::text < '3'": true,
+		"at + interval '1 day' > '2000-01-01Z'": true, "(at, id) > ('2000-01-01'::date, 0)": true, "at <> ALL ('{2000-01-01}'::date[])": true,
+		"id > 0": false, "at > '2000-01-01Z'": false, "extract(hour FROM at AT TIME ZONE 'UTC') = 9": false,
+	} {
+		t.Run(check, func(t *testing.T) {
+			f := parallel(t, "CREATE TABLE t (id int PRIMARY KEY, at timestamptz, CONSTRAINT opening CHECK ("+check+"))")
 			f.session(pgtest.App).do("SET timezone = 'Asia/Tokyo'; INSERT INTO t VALUES (1, NULL)")
 			f.session(pgtest.App).do("INSERT INTO t VALUES (2, NULL)")
 			risks, err := f.side.Risks(f.ctx)
@@ -66,4 +70,13 @@ func TestNotesOfClientsStaySmall(t *testing.T) {
 		}
 	}
 	f.want("SELECT count(*) FROM _tidemark.client_settings", "65")
+}
+
+// A pool's sessions make their first writes at once, and none sees the others' notes.
+func TestManyLikeNotesHideNoClientThatDisagrees(t *testing.T) {
+	f := parallel(t, opening)
+	f.session(pgtest.App).do("SET timezone = 'Asia/Tokyo'; DELETE FROM t")
+	f.admin("INSERT INTO _tidemark.client_settings SELECT c.* FROM _tidemark.client_settings c, generate_series(1, 70)")
+	f.session(pgtest.App).do("SET timezone = 'Europe/Paris'; DELETE FROM t")
+	f.wantRisks("clients_timezone")
 }

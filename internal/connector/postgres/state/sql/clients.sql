@@ -14,7 +14,7 @@ BEGIN ATOMIC
     SELECT lower(own.name), own.setting, (SELECT source IN ('client', 'session') FROM pg_settings s WHERE s.name = own.name)
     FROM (VALUES ('TimeZone', current_setting('TimeZone')), ('search_path', current_setting('search_path'))) AS own (name, setting)
     WHERE current_setting('session_authorization') = ANY (users) AND current_setting('tidemark.gateway', true) IS DISTINCT FROM 'on'
-      AND (SELECT count(*) < 64 AND bool_and(c.setting <> own.setting) IS NOT FALSE FROM _tidemark.client_settings c WHERE c.name = lower(own.name));
+      AND (SELECT count(DISTINCT c.setting) < 64 AND bool_and(c.setting <> own.setting) IS NOT FALSE FROM _tidemark.client_settings c WHERE c.name = lower(own.name));
     SELECT set_config(memo, concat(current_setting(memo, true), entry), false);
 END;
 
