@@ -20,7 +20,12 @@ PostgreSQL has no way to name an index, so the statement has to rule the others 
 | **A list for the first column, a range for the second, and the first row from there in the key's order** | Sorting is off, so only an index on the whole key will do. The row is then compared with the key |
 
 Lookups and the audit search so for a key of several columns. Replay's statements find the row's place in the same way, and join by that.
-A search by place cannot skip partitions, so replay into a partitioned table is still left to the planner. On PostgreSQL 15 and 16, a missing key of three columns or more in a partitioned table still reads the rows that share its first two.
+A search by place cannot skip partitions, so in a partitioned table the key is compared too, twice over within an `OR`. That rules out the other partitions, and no index scan can take it.
+Where the planner had guessed right it doubles the cost: 10,000 changes to 200 partitions take 0.30 s in place of 0.13 s, and 20 take 29 to 35 ms in place of 12 to 16 (the best of twelve runs). Where it had not, 2,000 changes read 2 million index entries.
+
+A partition is ruled out only by an equality or a list. On PostgreSQL 15 and 16 a list after the first column only filters, so a missing key read all the rows that share its first two columns.
+There a list is now given only for the columns that divide the table, and the columns between the first and those are compared for equality. The planner then drops them from the order, so an index that skips them can still be taken. That is a known issue.
+On later versions every column keeps its list: with one for the second alone, each search began at the start of its value, and the audit of 8,000 rows read 101,965 pages.
 The gateway's statements have constants, whose frequency the planner knows.
 
 The search costs more where the planner had guessed right. These are the best of five runs on 100,000 rows with a key of two columns.

@@ -116,13 +116,23 @@ func firstAt(r *catalog.Relation, values []string) string {
 	stored, given := asIndexed(r, keyColumns(r, "t")), asIndexed(r, values)
 	var terms []string
 	first := 0 // of the columns that are searched as a range
+	if len(r.Key) > 1 && r.Table.Columns[r.Table.Key[0]].Type != record.Array {
+		first = 1
+	}
+	// Before PostgreSQL 17 an ordered search takes a list only in its first column. A later list only filters,
+	// so the columns before it must be equal, or the search for a missing key would read all rows that share them.
 	for i, part := range r.Key {
-		// A range rules out no partition by hash. Before PostgreSQL 17 an ordered search takes a list only in its first column.
-		if (r.Partitioned || i == 0 && len(r.Key) > 1) && r.Table.Columns[r.Table.Key[i]].Type != record.Array {
+		if part.Partitions && !r.SearchesLists && i > 1 {
+			first = i
+		}
+	}
+	for i, part := range r.Key {
+		listable := r.Table.Columns[r.Table.Key[i]].Type != record.Array
+		switch {
+		case i < first && (i > 0 || !listable):
+			terms = append(terms, stored[i]+" "+part.Operator(catalog.Equal)+" "+given[i])
+		case listable && (i < first || part.Partitions || r.Partitioned && r.SearchesLists): // a range rules out no partition by hash
 			terms = append(terms, fmt.Sprintf("%s %s ANY (ARRAY[%s, %[3]s])", stored[i], part.Operator(catalog.Equal), given[i]))
-			if i == 0 && len(r.Key) > 1 {
-				first = 1
-			}
 		}
 	}
 	terms = append(terms, bound(r.Key[first:], catalog.AtLeast, stored[first:], given[first:]),
@@ -139,10 +149,17 @@ func rowOf(r *catalog.Relation, columns string, values []string) string {
 }
 
 // keyJoins is keyEquals for a statement of replay's that has many keys. It finds each by firstAt, and the row by its place.
-// That would search every partition, so a partitioned table is left to the planner.
 func keyJoins(r *catalog.Relation, values []string) string {
-	if len(r.Key) == 1 || r.Partitioned {
+	if len(r.Key) == 1 {
 		return keyEquals(r, values)
 	}
-	return fmt.Sprintf("t.ctid OPERATOR(pg_catalog.=) (SELECT t.ctid %s) AND (%s) IS TRUE", firstAt(r, values), keyEquals(r, values))
+	equal := "(" + keyEquals(r, values) + ") IS TRUE"
+	if r.Partitioned { // An OR rules out the other partitions too, and only a bitmap scan could search an index by it. Its arms must be spelled apart.
+		again := make([]string, len(values))
+		for i, v := range values {
+			again[i] = fmt.Sprintf("COALESCE(%s, %[1]s)", v)
+		}
+		equal = fmt.Sprintf("(%s OR %s)", keyEquals(r, values), keyEquals(r, again))
+	}
+	return fmt.Sprintf("t.ctid OPERATOR(pg_catalog.=) (SELECT t.ctid %s) AND %s", firstAt(r, values), equal)
 }

@@ -27,7 +27,9 @@ type Relation struct {
 	// SQL is the table's quoted and qualified name.
 	SQL         string
 	Partitioned bool
-	Columns     []Column
+	// SearchesLists says that the server can search any column of an index for a list of values, in the index's order.
+	SearchesLists bool
+	Columns       []Column
 	// Key has a part for each of Table.Key.
 	Key []KeyPart
 	// ConfinedTo is its owner, if writes have to run as that. Only Refreshed sets it.
@@ -117,7 +119,7 @@ func (r *Relation) Place(column string) int {
 
 func (f *facts) relation(t *tableFacts) *Relation {
 	table := &record.Table{Name: Name(t.Schema, t.Name), Identity: Identity(t.OID)}
-	r := &Relation{Table: table, OID: t.OID, SQL: t.sql(), Key: f.keyParts(t), Partitioned: t.Kind == "p"}
+	r := &Relation{Table: table, OID: t.OID, SQL: t.sql(), Key: f.keyParts(t), Partitioned: t.Kind == "p", SearchesLists: f.version >= 170000}
 	positions := map[int16]int{}
 	for _, a := range t.attributes {
 		if !a.Dropped {

@@ -41,6 +41,7 @@ type facts struct {
 	searchPath []string
 	user       string
 	encoding   string
+	version    int
 	tables     []*tableFacts
 	types      map[uint32]typeFacts
 	collations map[uint32]collationFacts
@@ -177,10 +178,11 @@ func readFacts(ctx context.Context, pool *pgxpool.Pool, names []string) (*facts,
 	return f, pgx.BeginTxFunc(ctx, pool, options, func(tx pgx.Tx) error {
 		var prepared bool
 		err := tx.QueryRow(ctx, `
-			SELECT (SELECT current_schemas(true)::text[] FROM `+confine.OwnPath+`), current_user::text, current_setting('server_encoding'), EXISTS (SELECT FROM pg_catalog.pg_largeobject_metadata), EXISTS (
+			SELECT (SELECT current_schemas(true)::text[] FROM `+confine.OwnPath+`), current_user::text, current_setting('server_encoding'), current_setting('server_version_num')::int,
+				EXISTS (SELECT FROM pg_catalog.pg_largeobject_metadata), EXISTS (
 				SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
 				WHERE n.nspname = '_tidemark' AND c.relname = 'unlogged_changes' AND has_table_privilege(c.oid, 'SELECT'))`,
-		).Scan(&f.searchPath, &f.user, &f.encoding, &f.largeObjects, &prepared)
+		).Scan(&f.searchPath, &f.user, &f.encoding, &f.version, &f.largeObjects, &prepared)
 		if err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package catalog
 import (
 	_ "embed" // for the query
 	"fmt"
+	"slices"
 )
 
 //go:embed sql/key_parts.sql
@@ -26,6 +27,8 @@ type KeyPart struct {
 	Cast, Collate string
 	// Descending and NullsFirst hold when the index is read so that its first column ascends.
 	Descending, NullsFirst bool
+	// Partitions says that the table, or a partition of it, is divided by this column.
+	Partitions bool
 	// Schemas and Names have each Comparison's operator.
 	Schemas, Names []string
 }
@@ -55,7 +58,9 @@ func (f *facts) keyParts(t *tableFacts) (parts []KeyPart) {
 			backwards = p.Descending
 		}
 		part := KeyPart{Descending: p.Descending != backwards, NullsFirst: p.NullsFirst != backwards, Schemas: p.Schemas, Names: p.Names}
-		if base, _ := f.base(t.attributes[key.Attributes[len(parts)]-1].Type, -1); p.Type != "" && p.Type != base.SQL {
+		column := t.attributes[key.Attributes[len(parts)]-1]
+		part.Partitions = slices.ContainsFunc(t.members, func(m memberFacts) bool { return slices.Contains(m.PartitionedBy, column.Name) })
+		if base, _ := f.base(column.Type, -1); p.Type != "" && p.Type != base.SQL {
 			part.Cast = "::" + p.Type
 		}
 		if p.Collation != 0 {
