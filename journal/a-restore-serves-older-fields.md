@@ -12,11 +12,22 @@
 | Give the new column another field, unasked | Not built. The application finds a field by its column's name, and would read nothing there |
 | **Halt the table until the operator names a fresh field** | Only a backup from a live target is open, so this begins with the first cutover. An ordinary rename is followed as before |
 
-The state marks each move of a field that comes after the target has been live, and no other column gets that field. The file of a running migration cannot be edited, so `recopy --field` names the fresh one.
+No other column gets a field that has moved after the target has been live. The file of a running migration cannot be edited, so `recopy --field` names the fresh one.
 It is kept on the plan's column. The file's rules go by a column's first name, and could not tell the old `a` from the new one.
 
 `--reuse-fields` was to go, and stays. It gives a column that was dropped by mistake its values back, and is the way on from a restore to before the first cutover. The manual no longer offers it for a column that is really new.
 
-**What is left.** Moves that an earlier release made have no mark, and those within an embedded table are not recorded. A shard that is restored alone after `finish` mixes ages as it would with no Tidemark, and is among the limits.
+**Four more ways for a field to pass** were found by a review.
 
-**Tests.** `TestRestoreToBeforeAFieldWentToAnotherColumnIsRefused` and `TestNoFieldPassesToAnotherColumnOnceTheTargetHasBeenLive`.
+| Way | What ends it |
+|---|---|
+| Within an embedded table | The rule goes over the whole family, and a child's moves are kept under its own name |
+| Between the columns of a key, within `_id` | The table halts until the column has another name. A new column may still take a dropped one's place in the key, since that is how a key is widened, and `_id` has no other field to give it |
+| A table got another key between the rename and the reuse, which erased its moves | They are kept, as changes that no edit makes again |
+| An earlier release made the move, and left no mark | The mark is now on the moves from before the target was live. One with none counts as later, unless the migration has not switched yet |
+
+The first two were not on record at all. So after a restore to before such a swap, `recopy --accept-loss` wrote the swapped values to the source with no question. It now asks for `--as-stored`.
+
+**What is left.** A shard that is restored alone mixes ages as it would with no Tidemark, and is among the limits. The routers' roles open it even if its backup is from before the first cutover.
+
+**Tests.** `TestRestoreToBeforeAFieldWentToAnotherColumnIsRefused`, `TestNoFieldPassesToAnotherColumnOnceTheTargetHasBeenLive` and `passing_fields_test.go`.

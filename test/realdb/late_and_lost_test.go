@@ -62,6 +62,19 @@ func TestRepairOfAnImportedRowMovesNoSequence(t *testing.T) {
 	m.wantRows("SELECT nextval('pay_id_seq'), nextval('pay_slip_seq'), nextval('down'), nextval('invoices'), count(*) FROM pay", "(3,3,-3,3,3)")
 }
 
+// The record is emptied, as it is until the read after the cutover has come to a large table.
+func TestRowThatIsLostBeforeItsTableIsReadMovesNoSequence(t *testing.T) {
+	m := migrate(t, setup{schema: "CREATE TABLE pay (id int PRIMARY KEY, slip serial); INSERT INTO pay VALUES (1, DEFAULT), (2, 1000000)"})
+	m.cutover()
+	m.awaitTrue("(SELECT count(imported) = 1 FROM _tidemark.counters)")
+	m.asAdmin("DELETE FROM pay WHERE id = 2; UPDATE _tidemark.counters SET imported = NULL")
+	m.cli.Must("recopy", "pay")
+	m.awaitTrue("(SELECT count(*) = 2 FROM pay)")
+	m.awaitSchema()
+	m.rollback()
+	knownbug.Expect(t, "a repair of a row that was lost before its table was read moves a sequence to an imported number", "(1000001)", lacking("(2)", m.text("SELECT nextval('pay_slip_seq')")))
+}
+
 // loseNumber has the target give out the number 2 in a part of its log that is then lost.
 func loseNumber(t *testing.T) *migration {
 	m := migrate(t, setup{schema: "CREATE TABLE pay (id serial PRIMARY KEY); INSERT INTO pay DEFAULT VALUES"})

@@ -70,8 +70,9 @@ func TestRestoreToBeforeAFieldWentToAnotherColumnIsRefused(t *testing.T) {
 	m.mendRestoreToBeforeReuse(m.mongo.Sets[0], func(putBack func()) {
 		m.onControlNodes((*local.Node).Kill)
 		putBack()
-		if err := m.app.Collection("acct").FindOne(t.Context(), bson.M{"a2": 7}).Err(); !errors.Is(err, mongo.ErrNoDocuments) {
-			t.Fatalf("the field of the new column has the value of column b: %v", err)
+		// The backup is open, and a driver finds nothing in the new column's field.
+		if err := m.app.Collection("acct").FindOne(t.Context(), bson.M{"a": 7, "a2": absent}).Err(); err != nil {
+			t.Fatalf("the backup does not serve its own fields alone: %v", err)
 		}
 		m.onControlNodes((*local.Node).Start)
 		clitest.Eventually(t, "a leader", func() bool { _, code := m.cli.Run("status"); return code == 0 })

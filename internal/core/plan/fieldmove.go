@@ -4,7 +4,7 @@ import "fmt"
 
 // FieldMove is a field that a table's documents have lost, or a change to their values, by an edit or a new copy.
 type FieldMove struct {
-	// Change, in place of From, says what has happened to values. No edit can do that again.
+	// Change says what has happened, if no edit can do it again.
 	Change string `json:"change,omitempty"`
 	From   string `json:"from,omitempty"`
 	// To is the field that got the value, if any.
@@ -13,8 +13,8 @@ type FieldMove struct {
 	Column int `json:"column"`
 	// Revision is that of the plan from which it leads. The moves of one revision happen at once.
 	Revision uint64 `json:"revision,omitempty"`
-	// Served says that the target had been live before it, so that no other column may have From.
-	Served bool `json:"served,omitempty"`
+	// Early says that the target had not been live before it, so that another column may have From. Earlier releases did not say.
+	Early bool `json:"early,omitempty"`
 	// Done, unless zero, is the first generation since every document has been through the move.
 	Done uint64 `json:"done,omitempty"`
 }
@@ -40,7 +40,7 @@ func (m FieldMove) String() string {
 func (s *State) FormerFields(table string) map[string]string {
 	latest := map[string]FieldMove{}
 	for _, move := range s.FieldMoves[table] {
-		if move.From == "" {
+		if move.Change != "" {
 			continue
 		}
 		for from, earlier := range latest {

@@ -56,6 +56,11 @@ func decodeState(value []byte) (*storedState, error) {
 	if s.Version < 3 && s.PlanRevision > 1 {
 		s.FieldMoves = map[string][]plan.FieldMove{plan.AnyTable: {{Change: "a change to the tables that an earlier release followed"}}}
 	}
+	for _, moves := range s.FieldMoves {
+		for i := range moves {
+			moves[i].Early = moves[i].Early || s.Epoch == 0 && moves[i].From != "" // which earlier releases left unsaid
+		}
+	}
 	return s, nil
 }
 

@@ -80,3 +80,13 @@ func TestACutoverThatNotedNoCollectionsIsKnownAsSuch(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlierReleasesMoveIsEarlyOnlyIfNoSwitchHasBeenMade(t *testing.T) {
+	for epoch, want := range map[string]bool{"0": true, "2": false} {
+		for _, state := range readAndRewritten(t, `"version":3,"field_moves":{"acct":[{"from":"a","to":"b","column":2}]},"epoch":`+epoch) {
+			if move := state.FieldMoves["acct"][0]; move.Early != want {
+				t.Errorf("in epoch %s the move is %+v", epoch, move)
+			}
+		}
+	}
+}

@@ -197,7 +197,7 @@ func (s succession) edits(placing []int) (edits []side.Edit, ok bool) {
 			return nil, false
 		}
 	}
-	for _, move := range s.moves() {
+	for _, move := range s.moves(before, after) {
 		edits = append(edits, side.Edit{From: move.From, To: move.To})
 	}
 	fillings, ok := s.fillings(after)
@@ -224,8 +224,7 @@ func (s succession) fillings(after *mapping.Codec) (edits []side.Edit, ok bool) 
 }
 
 // moves returns the fields that are renamed or removed on the way from the plan's documents to t's.
-func (s succession) moves() (moves []plan.FieldMove) {
-	before, after := mapping.NewCodec(s.old), mapping.NewCodec(s.t)
+func (s succession) moves(before, after *mapping.Codec) (moves []plan.FieldMove) {
 	for _, field := range s.old.Retired {
 		if !slices.Contains(s.t.Retired, field) {
 			moves = append(moves, plan.FieldMove{From: field, Column: gone})

@@ -35,12 +35,49 @@ func forebear(old, t *record.Table) *record.Table {
 	return old
 }
 
+// kin is a table of a family that both the plan and the description have, with the codecs of its rows.
+type kin struct {
+	succession
+	before, after *mapping.Codec
+}
+
+// kinOf returns the root first.
+func kinOf(old, t *record.Table) []kin {
+	family := []kin{{pair(forebear(old, t), t), mapping.NewCodec(old), mapping.NewCodec(t)}}
+	for n := 0; n < len(family); n++ {
+		k := family[n]
+		for i := k.old.Own(); i < len(k.old.Columns); i++ {
+			if place := k.places[i]; place != gone {
+				was, now := k.old.Columns[i].Embeds.Table, k.t.Columns[place].Embeds.Table
+				family = append(family, kin{pair(forebear(was, now), now), k.before.Embedded(i), k.after.Embedded(place)})
+			}
+		}
+	}
+	return family
+}
+
+// copyOfFamily is copyOf for the embedded tables too.
+func copyOfFamily(described *record.Table) *record.Table {
+	t := copyOf(described)
+	for i := t.Own(); i < len(t.Columns); i++ {
+		embeds := *t.Columns[i].Embeds
+		embeds.Table, t.Columns[i].Embeds = copyOfFamily(embeds.Table), &embeds
+	}
+	return t
+}
+
 // keepChosenFields gives the described tables the fields that the operator has chosen.
 func (s catalog) keepChosenFields(planned []*record.Table) {
+	hasChosen := func(t *record.Table) bool {
+		return slices.ContainsFunc(t.Columns, func(c record.Column) bool { return c.Chosen })
+	}
 	for _, old := range planned {
-		if t := s.tables[old.Name]; t != nil && slices.ContainsFunc(old.Columns, func(c record.Column) bool { return c.Chosen }) {
-			s.tables[old.Name] = copyOf(t)
-			pair(forebear(old, t), s.tables[old.Name]).pairs(func(was, now *record.Column) {
+		if s.tables[old.Name] == nil || !slices.ContainsFunc(old.Family(), hasChosen) {
+			continue
+		}
+		s.tables[old.Name] = copyOfFamily(s.tables[old.Name])
+		for _, k := range kinOf(old, s.tables[old.Name]) {
+			k.pairs(func(was, now *record.Column) {
 				if was.Chosen {
 					now.Field, now.Chosen = was.Field, true
 				}
@@ -49,23 +86,19 @@ func (s catalog) keepChosenFields(planned []*record.Table) {
 	}
 }
 
-// takers returns the places of t's columns whose field has been another column's. On a live target only a new column takes a field.
-// They are held if that column is in old, or its values are still in the documents.
-func takers(now schedule.Situation, old, t *record.Table) (held, earlier []int) {
-	if !hasBeenLive(now) {
-		return nil, nil
-	}
-	old = forebear(old, t)
-	owners, codec, added := ownersOfFields(old, t), mapping.NewCodec(t), pair(old, t).added()
-	for i, c := range t.Columns {
-		if slices.Contains(t.Key, i) || now.State.Live == side.Target && !slices.Contains(added, i) {
+// takers returns the places of the columns whose field has been another column's. On a live target only a new column takes a field.
+// They are held if that column is in the plan, or its values are still in the documents.
+func (k kin) takers(now schedule.Situation) (held, earlier []int) {
+	owners, added := ownersOfFields(k.before, k.old, k.t), k.added()
+	for i, c := range k.t.Columns {
+		if inID(k.after, i) || now.State.Live == side.Target && !slices.Contains(added, i) {
 			continue
 		}
-		for _, field := range codec.Fields(i) {
-			wasAnothers := func(m plan.FieldMove) bool { return m.Served && m.From == field && m.Column != c.Number }
+		for _, field := range k.after.Fields(i) {
+			wasAnothers := func(m plan.FieldMove) bool { return !m.Early && m.From == field && m.Column != c.Number }
 			if owner, owned := owners[field]; owned && owner != i {
 				held = append(held, i)
-			} else if !owned && slices.ContainsFunc(now.State.FieldMoves[t.Name], wasAnothers) {
+			} else if !owned && slices.ContainsFunc(now.State.FieldMoves[k.t.Name], wasAnothers) {
 				earlier = append(earlier, i)
 			}
 		}
@@ -73,21 +106,56 @@ func takers(now schedule.Situation, old, t *record.Table) (held, earlier []int) 
 	return held, earlier
 }
 
-// refusePassing fails if a field would pass to another column. What a live target still holds is for refuseReuse and giveWay.
+func inID(codec *mapping.Codec, column int) bool {
+	return strings.HasPrefix(codec.Path(column)+".", "_id.")
+}
+
+// keyMoves returns the parts of _id that go from a column of the key to another name.
+func (k kin) keyMoves() (moves []plan.FieldMove) {
+	for _, i := range k.old.Key {
+		if place := k.places[i]; place != gone && inID(k.before, i) && inID(k.after, place) && k.before.Path(i) != k.after.Path(place) {
+			moves = append(moves, plan.FieldMove{From: k.before.Path(i), To: k.after.Path(place), Column: k.t.Columns[place].Number})
+		}
+	}
+	return moves
+}
+
+// refuseKeySwap fails if a part of _id would pass to another of the key's columns. It has its column's name, and can be given no other.
+func (k kin) refuseKeySwap(now schedule.Situation) error {
+	for _, move := range slices.Concat(now.State.FieldMoves[k.t.Name], k.keyMoves()) {
+		owner := slices.IndexFunc(k.t.Key, func(i int) bool { return k.t.Columns[i].Number == move.Column })
+		taker := slices.IndexFunc(k.t.Key, func(i int) bool { return k.after.Path(i) == move.From })
+		if !move.Early && strings.HasPrefix(move.From, "_id.") && owner != gone && taker != gone && taker != owner {
+			return fmt.Errorf("the field %q would pass to another column of the key, and a backup from when MongoDB was live would serve its old values; give the column %q another name, and run recopy",
+				move.From, k.t.Columns[k.t.Key[taker]].Name)
+		}
+	}
+	return nil
+}
+
+// refusePassing fails if a field would pass to another column. What a live target still holds is for refuseReuse, giveWay and carryChildren.
 func refusePassing(now schedule.Situation, old, t *record.Table) error {
-	held, places := takers(now, old, t)
-	if now.State.Live == side.Source {
-		places = append(places, held...)
-	}
-	var fields, flags []string
-	for _, i := range slices.Compact(slices.Sorted(slices.Values(places))) {
-		fields, flags = append(fields, strings.Join(t.Columns[i].Field, ".")), append(flags, "--field "+human.Word(t.Name+"."+t.Columns[i].Name)+"=FIELD")
-	}
-	if len(fields) == 0 {
+	if !hasBeenLive(now) {
 		return nil
 	}
-	return fmt.Errorf("the fields %q would pass to other columns, and a backup from when MongoDB was live would serve their old values; choose fresh ones for the application to use, by giving recopy %s",
-		fields, strings.Join(flags, " "))
+	var fields, flags []string
+	family := kinOf(old, t)
+	for _, k := range family {
+		held, places := k.takers(now)
+		if now.State.Live == side.Source {
+			places = append(places, held...)
+		}
+		for _, i := range slices.Compact(slices.Sorted(slices.Values(places))) {
+			fields, flags = append(fields, strings.Join(k.t.Columns[i].Field, ".")), append(flags, "--field "+human.Word(k.t.Name+"."+k.t.Columns[i].Name)+"=FIELD")
+		}
+	}
+	if len(fields) > 0 {
+		return fmt.Errorf("the fields %q would pass to other columns, and a backup from when MongoDB was live would serve their old values; choose fresh ones for the application to use, by giving recopy %s",
+			fields, strings.Join(flags, " "))
+	} else if now.State.Live == side.Source {
+		return family[0].refuseKeySwap(now)
+	}
+	return nil
 }
 
 // chooseFields gives the described tables the fields of a request.
@@ -95,35 +163,48 @@ func (s catalog) chooseFields(now schedule.Situation, request api.RecopyRequest)
 	left := maps.Clone(request.Fields)
 	for _, old := range now.Sides.Tables {
 		t := s.tables[old.Name]
-		if len(left) == 0 || t == nil || len(request.Tables) > 0 && !slices.Contains(request.Tables, t.Name) {
+		if len(left) == 0 || t == nil || !hasBeenLive(now) || len(request.Tables) > 0 && !slices.Contains(request.Tables, t.Name) {
 			continue
 		}
-		held, earlier := takers(now, old, t)
-		t = copyOf(t)
-		for _, i := range slices.Concat(held, earlier) {
-			name := t.Name + "." + t.Columns[i].Name
-			field, given := left[name]
-			if !given {
-				continue
+		t = copyOfFamily(t)
+		for _, k := range kinOf(old, t) {
+			if err := k.choose(now, left); err != nil {
+				return err
 			}
-			shares := func(c record.Column) bool {
-				return c.Name != t.Columns[i].Name && len(c.Field) > 0 && c.Field[0] == field
-			}
-			if !freshField.MatchString(field) {
-				return fmt.Errorf("the field %q must be up to 32 letters and digits, with a letter first and single underscores between them", field)
-			} else if slices.ContainsFunc(t.Columns, shares) || slices.Contains(t.Ignored, field) {
-				return fmt.Errorf("table %q has the field %q already", t.Name, field)
-			}
-			t.Columns[i].Field, t.Columns[i].Chosen = []string{field}, true
-			delete(left, name)
 		}
-		if held, _ = takers(now, old, t); slices.ContainsFunc(held, func(i int) bool { return t.Columns[i].Chosen }) {
-			return fmt.Errorf("table %q has had a field that was chosen for another column; choose a fresh one", t.Name)
+		for _, k := range kinOf(old, t) {
+			if held, _ := k.takers(now); slices.ContainsFunc(held, func(i int) bool { return k.t.Columns[i].Chosen }) {
+				return fmt.Errorf("table %q has had a field that was chosen for another column; choose a fresh one", k.t.Name)
+			}
 		}
 		s.tables[old.Name] = t
 	}
 	if len(left) > 0 {
 		return fmt.Errorf("--field is for a column of a table that is brought over, whose field has been another column's; %q are not", slices.Sorted(maps.Keys(left)))
+	}
+	return nil
+}
+
+// choose takes from some fields, which are by TABLE.COLUMN, those of its takers.
+func (k kin) choose(now schedule.Situation, fields map[string]string) error {
+	t := k.t
+	held, earlier := k.takers(now)
+	for _, i := range slices.Concat(held, earlier) {
+		name := t.Name + "." + t.Columns[i].Name
+		field, given := fields[name]
+		if !given {
+			continue
+		}
+		shares := func(c record.Column) bool {
+			return c.Name != t.Columns[i].Name && len(c.Field) > 0 && c.Field[0] == field
+		}
+		if !freshField.MatchString(field) {
+			return fmt.Errorf("the field %q must be up to 32 letters and digits, with a letter first and single underscores between them", field)
+		} else if slices.ContainsFunc(t.Columns, shares) || slices.Contains(t.Ignored, field) {
+			return fmt.Errorf("table %q has the field %q already", t.Name, field)
+		}
+		t.Columns[i].Field, t.Columns[i].Chosen = []string{field}, true
+		delete(fields, name)
 	}
 	return nil
 }

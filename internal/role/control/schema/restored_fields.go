@@ -28,25 +28,66 @@ func fieldMoves(now schedule.Situation, r migration.Revision) map[string][]plan.
 	}
 	all := map[string][]plan.FieldMove{}
 	maps.Copy(all, now.State.FieldMoves)
+	note := func(table string, moves ...plan.FieldMove) {
+		for _, move := range moves {
+			move.Revision, move.Early = now.State.PlanRevision, !hasBeenLive(now)
+			all[table] = append(slices.Clip(all[table]), move)
+		}
+	}
 	for name, t := range r.Define {
 		old := now.Sides.Table(name)
-		var moves []plan.FieldMove
-		if old == nil || t == nil {
+		switch {
+		case old == nil:
 			delete(all, name)
-		} else if now.State.Live == side.Target {
-			moves = liveMoves(old, t)
-		} else if s := pair(old, t); replaced(old, t) || renumbered(old, t) != "" || !s.keepsKeys() {
-			delete(all, name) // no edits lead from the old documents to the new ones
-			moves = []plan.FieldMove{{Change: "it was made again or got another key"}}
-		} else {
-			moves = slices.Concat(s.moves(), s.changesOfValues())
-		}
-		for _, move := range moves {
-			move.Revision, move.Served = now.State.PlanRevision, hasBeenLive(now)
-			all[name] = append(slices.Clip(all[name]), move)
+		case t == nil:
+			for _, member := range old.Family() {
+				delete(all, member.Name)
+			}
+		case now.State.Live == side.Target:
+			note(name, liveMoves(old, t)...)
+		default:
+			family := kinOf(old, t)
+			root := family[0]
+			if root.old != old || !root.keepsKeys() { // no edits lead from the old documents to the new ones
+				all[name] = root.renumbering(old, beyondEdits(slices.DeleteFunc(slices.Clone(all[name]), func(m plan.FieldMove) bool { return m.Early })))
+				if note(name, plan.FieldMove{Change: "it was made again or got another key"}); hasBeenLive(now) {
+					note(name, root.renumbering(old, beyondEdits(succession{old, t, root.places}.moves(root.before, root.after)))...)
+				}
+			} else {
+				note(name, slices.Concat(root.moves(root.before, root.after), beyondEdits(root.keyMoves()), root.changesOfValues())...)
+			}
+			for _, child := range family[1:] {
+				moves := beyondEdits(child.moves(child.before, child.after))
+				note(child.t.Name, moves...)
+				for _, move := range moves {
+					note(name, plan.FieldMove{Change: fmt.Sprintf("%s, in the embedded table %q", move.Change, child.t.Name)})
+				}
+			}
 		}
 	}
 	return all
+}
+
+// beyondEdits returns the moves of fields as changes that no edit can make again. They still say whose each field was.
+func beyondEdits(moves []plan.FieldMove) (changes []plan.FieldMove) {
+	for _, move := range moves {
+		if move.From != "" {
+			move.Change, move.To = move.String(), ""
+			changes = append(changes, move)
+		}
+	}
+	return changes
+}
+
+// renumbering gives moves the numbers that their columns have in a table that may have been made again.
+func (k kin) renumbering(planned *record.Table, moves []plan.FieldMove) []plan.FieldMove {
+	for n, move := range moves {
+		moves[n].Column = gone
+		if i := slices.IndexFunc(planned.Columns, func(c record.Column) bool { return c.Number == move.Column }); i != gone && k.places[i] != gone {
+			moves[n].Column = k.t.Columns[k.places[i]].Number
+		}
+	}
+	return moves
 }
 
 // liveMoves returns the fields that the operator has cleared on a live target for other columns, and the changes to its values.

@@ -9,7 +9,7 @@ import (
 
 // reusedFields lists the fields that t would read into a column, and in which old's documents have another column's values.
 func reusedFields(old, t *record.Table) (fields []string) {
-	owners, after := ownersOfFields(old, t), mapping.NewCodec(t)
+	owners, after := ownersOfFields(mapping.NewCodec(old), old, t), mapping.NewCodec(t)
 	for i := range t.Columns {
 		for _, field := range after.Fields(i) {
 			if owner, taken := owners[field]; taken && owner != i {
@@ -21,8 +21,8 @@ func reusedFields(old, t *record.Table) (fields []string) {
 }
 
 // ownersOfFields has, for each field of old's documents, the place in t of the column whose values it holds, or gone.
-func ownersOfFields(old, t *record.Table) map[string]int {
-	owners, before := map[string]int{}, mapping.NewCodec(old)
+func ownersOfFields(before *mapping.Codec, old, t *record.Table) map[string]int {
+	owners := map[string]int{}
 	for _, field := range old.Retired {
 		owners[field] = gone
 	}
