@@ -1,11 +1,14 @@
 package realdb
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestAbortKeepsTheRowsThatDifferAndDropsTheCopy(t *testing.T) {
@@ -103,4 +106,34 @@ func TestAbortUnderARecordThatIsBehindKeepsTheCopy(t *testing.T) {
 	if left := m.countInCopies(bson.M{"bal": -77}); left != 1 {
 		t.Errorf("%d documents have the stranded write", left)
 	}
+}
+
+func TestApplicationCannotReadACopyThatAnAbortHasKept(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	m.cli.Ready()
+	m.abortWithoutTarget()
+	m.restartMongo(m.mongo.Sets[0])
+	m.awaitHistory("cleaned up the target")
+	names, err := m.admin.ListCollectionNames(t.Context(), bson.M{"type": "collection", "name": bson.M{"$regex": "acct"}})
+	m.ok(err)
+	var verdict error
+	for _, name := range names {
+		if m.app.Collection(name).FindOne(t.Context(), bson.M{}).Err() == nil {
+			verdict = errors.New("the copy was read")
+		}
+	}
+	knownbug.Expect(t, "a user with rights to the whole database reads a copy that an abort could not drop", "was read", verdict)
+}
+
+func TestAbortKeepsARowThatTheSourceLostUnnoticed(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	m.cli.Ready()
+	m.cli.Must("pause") // no sweep runs
+	m.unlogged("DELETE FROM acct WHERE id = 1")
+	m.cli.Must("abort")
+	var verdict error
+	if len(m.kept()) == 0 && m.countInCopies(bson.M{"_id": 1}) == 0 {
+		verdict = errors.New("the row is nowhere")
+	}
+	knownbug.Expect(t, "abort drops the copy of a row whose silent loss no sweep has found", "nowhere", verdict)
 }

@@ -2,9 +2,12 @@ package realdb
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func migrateLogins(t *testing.T) *migration {
@@ -123,6 +126,22 @@ func TestResetOfExcludedValuesThatCannotTellTheNewRowsIsRefused(t *testing.T) {
 			m.wantRows("SELECT * FROM login ORDER BY id", want)
 		})
 	}
+}
+
+func TestKeptExcludedValuesGoToNoNewRowOfARestoredCollection(t *testing.T) {
+	m := migrateLogins(t)
+	m.loseTargetLogOf(func() { // The server numbers them anew, as in a restore. Only the first is a new row.
+		m.did(m.app.Collection("login").DeleteMany(t.Context(), bson.M{}))
+		m.insert("login", bson.M{"_id": 1, "age": 30}, bson.M{"_id": 2, "age": 2})
+	})
+	m.cli.Must("recopy", "--keep-excluded", "login")
+	m.startWorkers()
+	m.rollback()
+	var verdict error
+	if m.text("SELECT hash FROM login WHERE age = 30") == "(old)" {
+		verdict = errors.New("the new row has the deleted one's value")
+	}
+	knownbug.Expect(t, "--keep-excluded is believed where nothing shows which documents are new", "deleted one's", verdict)
 }
 
 func TestRecopyThatFindsTheLogLostAsksAboutExcludedValues(t *testing.T) {
