@@ -168,7 +168,11 @@ func (c *lastChecks) run(ctx context.Context, report *api.FinishReport) error {
 func retiredFields(tables []*record.Table) (fields []string) {
 	for _, t := range tables {
 		for _, edit := range mapping.NewCodec(t).Retiring() {
-			fields = append(fields, t.Collection+"."+edit.From)
+			path := t.Collection
+			for _, level := range edit.Within {
+				path += "." + level.Field
+			}
+			fields = append(fields, path+"."+edit.From)
 		}
 	}
 	return fields
