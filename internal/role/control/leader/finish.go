@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/core/api"
@@ -168,11 +169,11 @@ func (c *lastChecks) run(ctx context.Context, report *api.FinishReport) error {
 func retiredFields(tables []*record.Table) (fields []string) {
 	for _, t := range tables {
 		for _, edit := range mapping.NewCodec(t).Retiring() {
-			path := t.Collection
+			path := []string{t.Collection}
 			for _, level := range edit.Within {
-				path += "." + level.Field
+				path = append(path, level.Field)
 			}
-			fields = append(fields, path+"."+edit.From)
+			fields = append(fields, strings.Join(append(path, edit.From), "."))
 		}
 	}
 	return fields
