@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/budget"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -47,6 +48,7 @@ func TestWipeGoesOnPastATransactionThatWaits(t *testing.T) {
 // Each run of these documents has more index entries than the cache can hold for one transaction.
 func TestWipeHalvesRunsThatTheCacheRollsBack(t *testing.T) {
 	t.Parallel()
+	budget.Admit(t, 5) // Four runs and the server's eviction each keep a core busy.
 	f := newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25})).copying()
 	accounts := f.admin.Collection("accounts")
 	var documents []bson.D
