@@ -214,10 +214,14 @@ func (s *Side) Retire(ctx context.Context, live bool) error {
 
 // end stores that the migration has ended, and how.
 func (s *Side) end(ctx context.Context, live bool) (*state, error) {
+	v, err := s.view(ctx)
+	if err != nil {
+		return nil, err
+	}
 	catalog, err := s.catalog(ctx)
 	leavesCopy := true
 	if err == nil && s.config.NeverRan && !slices.ContainsFunc(s.config.Tables, func(t *record.Table) bool {
-		return catalog[t.Collection].placeholder() || wasShelved(catalog, t.Collection)
+		return catalog[t.Collection].placeholder() || v.hadCopy(catalog, t.Collection)
 	}) {
 		leavesCopy, err = s.holdsRows(ctx)
 	}

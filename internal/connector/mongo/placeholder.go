@@ -73,7 +73,7 @@ func (s *Side) dropPlaceholder(ctx context.Context, t *record.Table) error {
 			return err
 		}
 		source = catalog[name].Options.ViewOn
-		st.Dropping = append(st.Dropping, source)
+		st.Dropping, st.Displaced = append(st.Dropping, source), append(st.Displaced, name)
 		return nil
 	})
 	if err != nil || source == "" {

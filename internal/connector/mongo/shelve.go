@@ -124,7 +124,7 @@ func (d *database) shelve(ctx context.Context, st *state) error {
 				if err := d.moveTo(ctx, on, catalog[name]); err != nil {
 					return err
 				}
-			} else if catalog[name].Name != "" || !wasShelved(catalog, name) {
+			} else if catalog[name].Name != "" || !v.hadCopy(catalog, name) {
 				return nil
 			}
 			return d.createPlaceholder(ctx, name, placeholderText)
@@ -132,8 +132,9 @@ func (d *database) shelve(ctx context.Context, st *state) error {
 	})
 }
 
-func wasShelved(catalog map[string]catalogEntry, name string) bool {
-	return len(abortedShelf.holding(catalog, name))+len(keptShelf.holding(catalog, name)) > 0
+// hadCopy reports whether an abort has closed a name, though it may have dropped the copy since.
+func (st *state) hadCopy(catalog map[string]catalogEntry, name string) bool {
+	return slices.Contains(st.Displaced, name) || len(abortedShelf.holding(catalog, name))+len(keptShelf.holding(catalog, name)) > 0
 }
 
 // moveTo renames a collection onto a shelf.

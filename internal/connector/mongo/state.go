@@ -76,6 +76,8 @@ type state struct {
 	Shelved  bool `bson:"shelved,omitempty"`
 	// Dropping has the sources of the placeholders whose drops may be on their way.
 	Dropping []string `bson:"dropping,omitempty"`
+	// Displaced has the names from which this migration has taken a placeholder. Each gets one again if it is aborted, or fails to start.
+	Displaced []string `bson:"displaced,omitempty"`
 	// Users has the roles that the fence has taken from each user.
 	Users []access.User `bson:"users"`
 	// Past names the earlier migrations, which must not be prepared again.
