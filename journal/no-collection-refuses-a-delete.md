@@ -49,3 +49,10 @@ That also makes it usable behind routers, where we had done without: the command
 | Without the block, `check` asks for the same risks as under roles | `gateway_fence` had covered both the reads and the writes, so a file could not show whether the block was on |
 
 `TestPlainDriverCannotDeleteAfterARollbackUnderTheGatewayAsFence` had a user without the block's privileges. It now has them, runs on both topologies, and failed before. The setup without them is `TestGatewayAsFenceWithoutTheWriteBlockIsARisk`.
+
+## Setting a standing block again stopped payments
+
+When an operator lifted the block on a live sharded cluster, the keeper set it again under the gateway's load. On the second try payments stopped, and had not resumed when the run ended 7 s later.
+The command waits for a transaction whose commit across shards queues behind it. An operator's own command hung for 60 s in that way, and for over 70 s beside plain drivers with no Tidemark.
+The keeper now kills a shard's wait after 0.3 s under `fence: gateway` too, and the config servers ask again. In six runs the longest gap in payments was 0.4 s. The block was back within 1.3 s in five, and not within 7 s in one.
+Without `killop` it is not set while the side is live. `TestStandingBlockThatIsSetAgainHoldsUpNoPayment` failed before.

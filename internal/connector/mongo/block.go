@@ -10,6 +10,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -108,6 +109,11 @@ func (f *fence) fitBlock(ctx context.Context, st *state) (err error) {
 		return err
 	case r.On: // The state has been restored, or dropped, without it.
 		return f.countBlock(ctx, st, 1)
+	}
+	if st.Step == side.Live && f.sharded() { // Payments would stop for a minute behind a command that nobody can call off.
+		if login, err := access.ReadLogin(ctx, f.admin); err != nil || len(login.Users) > 0 && !login.Allows("", "", "killop") {
+			return err
+		}
 	}
 	if f.config.GatewayFence { // Nobody can end a transaction in the way.
 		if found, err := call.Commands(ctx, f.admin, false, openFor(lockTime)); err != nil || len(found) > 0 {
@@ -324,10 +330,11 @@ func (f *fence) sendBlock(ctx context.Context, on bool) error {
 }
 
 // clearWay ends the transactions that a block waits for, since every other write waits behind it. Its caller tries again.
+// Under `fence: gateway` it ends none, and has the block make way for them.
 func (f *fence) clearWay(ctx context.Context) {
 	exists := doc("$exists", true)
 	queued := doc("waitingForLock", true, "$or", bson.A{doc("command."+blockCommand, exists), doc("command._shardsvrSetUserWriteBlockMode", exists)})
-	if f.config.GatewayFence {
+	if f.config.GatewayFence && !f.sharded() {
 		return
 	}
 	if waiting, _ := call.Commands(ctx, f.admin, false, queued); len(waiting) == 0 {
@@ -338,7 +345,7 @@ func (f *fence) clearWay(ctx context.Context) {
 	for _, op := range open {
 		sessions = append(sessions, op.Session)
 	}
-	if len(sessions) > 0 { // An empty list would mean all of Tidemark's own.
+	if len(sessions) > 0 && !f.config.GatewayFence { // An empty list would mean all of Tidemark's own.
 		_ = call.Kill(ctx, f.admin, doc("killSessions", sessions))
 	}
 	if !f.sharded() {

@@ -5,8 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
+
+	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -43,6 +49,23 @@ func TestPlainDriverCannotDeleteAfterARollbackUnderTheGatewayAsFence(t *testing.
 	}})
 }
 
+func TestPlainDriverCannotDeleteUnderTheGatewayAsFenceWithoutAStandingBlock(t *testing.T) {
+	t.Parallel()
+	t.Run("LaterWave", func(t *testing.T) {
+		t.Parallel()
+		f := laterWave(t, mongotest.Options{}).underTheGateway().live()
+		f.pay()
+		knownbug.Expect(t, "under `fence: gateway` a plain driver deletes on a later wave's closed side", acknowledged, f.rolledBack().refusesDelete(f.entrances()[0]))
+	})
+	t.Run("BegunByAnEarlierRelease", func(t *testing.T) {
+		t.Parallel()
+		f := soleFixture(t, mongotest.Options{Shards: 1}).underTheGateway().live().asAnEarlierReleaseBeganIt()
+		f.keep()
+		f.pay()
+		knownbug.Expect(t, "under `fence: gateway` a plain driver deletes on the closed side of an earlier release's migration", acknowledged, f.rolledBack().refusesDelete(f.entrances()[0]))
+	})
+}
+
 func TestReportBesideAStandingBlockHoldsUpNoSwitch(t *testing.T) {
 	runAlone(t, map[string]func(*fixture){"RollbackThatIsGivenUp": func(f *fixture) {
 		db := f.underTheGateway().live().entrances()[0]
@@ -57,6 +80,39 @@ func TestReportBesideAStandingBlockHoldsUpNoSwitch(t *testing.T) {
 		f.ok(f.side.Execute(promised, f.attempt, []side.Txn{{f.op(record.Put, 1, account(1, 0, "x"))}})[0].Err)
 		f.wantBlockedTo("live again", db)
 	}})
+}
+
+// A commit across shards that queues behind the block holds that up in turn, as the open transaction does here.
+func TestStandingBlockThatIsSetAgainHoldsUpNoPayment(t *testing.T) {
+	t.Parallel()
+	f := soleFixture(t, mongotest.Options{Shards: 1}).underTheGateway().live()
+	admin, put := f.cluster.Admin.Database("admin"), f.op(record.Put, 1, account(1, 0, "x"))
+	f.ok(f.execute(put).Err)
+	f.setBlockByHand(false)
+	open := f.begin(f.admin)
+	f.okay(f.admin.Collection("accounts").InsertOne(open, accountDocument(2)))
+	v, err := f.side.readView(f.ctx)
+	f.ok(err)
+	set := make(chan error, 1)
+	go func() { set <- f.side.fence.block(f.ctx, &v.state) }()
+	f.ok(retry.Quick.Until(f.ctx, func() (bool, error) {
+		queued, err := call.Commands(f.ctx, admin, false, doc("waitingForLock", true, "command._shardsvrSetUserWriteBlockMode", doc("$exists", true)))
+		return len(queued) > 0, err
+	}))
+	f.ok(f.execute(put).Err)
+	f.ok(mongo.SessionFromContext(open).CommitTransaction(f.ctx))
+	f.ok(<-set)
+	f.wantBlockedTo("once the transaction has ended", f.entrances()[0])
+
+	f.run(admin, "revokePrivilegesFromRole", "tidemark_"+f.database.Name, "privileges", bson.A{doc("resource", doc("cluster", true), "actions", bson.A{"killop"})})
+	for _, router := range f.cluster.Routers {
+		f.okay(router.Run(f.ctx, doc("invalidateUserCache", 1)))
+	}
+	f.setBlockByHand(false)
+	f.keep()
+	f.wantBlocked("live, without the right to call the block off", false)
+	f.rolledBack().keep()
+	f.wantBlocked("after the rollback", true)
 }
 
 func TestStandingBlockGoesForANeighborAndSparesALiveSideThatHadNone(t *testing.T) {

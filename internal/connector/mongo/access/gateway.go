@@ -52,6 +52,6 @@ func (GatewayOnly) Problems(context.Context, bool) ([]side.Problem, error) {
 	return []side.Problem{{
 		Text: "with `fence: gateway` those who connect to a target directly can read it while it is not live, and without the write block it refuses only their inserts and updates, and not within a switch; " +
 			"what they get past it goes on record as foreign, and is not carried over",
-		Fix: "have the application use the gateway until finish: MongoDB's write block refuses every plain driver's writes until then", Warning: true,
+		Fix: "have the application use the gateway until finish: where MongoDB has its write block, that refuses every plain driver's writes until then", Warning: true,
 	}}, nil
 }
