@@ -60,6 +60,11 @@ Binding turns a weight that is too low into a failure of that test alone, and `c
 
 The starved copy shows a weakness of the product. It made no progress for 80 s, between calls that ran out of their 30 s and write conflicts. We suspect that each try met the transaction of the one before.
 
+### What the first whole run showed
+
+The sizes above left no room. Of 724 rigs with cores of their own, 226 kept over 75% of them busy on average, and 41 over 85%. Five tests failed with their cores full, one of them in an ordinary rollback on two cores.
+So every migration between the real databases has one core more than that table gives, and so has a sharded MongoDB by itself. The sharded upgrade drill has seven.
+
 ## Before and after
 
 A sample of 15 tests from five packages, with every kind of rig and one drill, took 477 s on 6 cores before and 345 s after. All passed both times.

@@ -23,8 +23,8 @@ const acct = `
 	INSERT INTO acct SELECT g, 0, 'x' FROM generate_series(1, 1000) g;`
 
 const (
-	// coresBesideMongoDB is what PostgreSQL and the nodes need, with one writer at most.
-	coresBesideMongoDB = 1.25
+	// coresBesideMongoDB is what PostgreSQL and the nodes need in a switch, with one writer at most.
+	coresBesideMongoDB = 2.25
 	// coresForTraffic is what the example's transfers add.
 	coresForTraffic = 2
 	// coresAcrossShards is what one writer adds when its commits span shards.

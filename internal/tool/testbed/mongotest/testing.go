@@ -12,7 +12,7 @@ import (
 // New starts a cluster that stops when the test ends. The test fails if MongoDB is not on PATH.
 func New(t testing.TB, o Options) *Cluster {
 	t.Helper()
-	cores := budget.Admit(t, o.Cores())
+	cores := budget.Admit(t, o.Cores()+float64(min(o.Shards, 1))) // A client that has shards to itself keeps one more busy.
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	c, err := newCluster(o)

@@ -162,7 +162,7 @@ func goOutput(ctx context.Context, args ...string) (string, error) {
 
 func (j job) run(ctx context.Context, cores budget.Cores) *result {
 	// A package's time includes its tests' waits, which are longer with fewer cores.
-	timeout := time.Hour * time.Duration(max(32/budget.Machine().Cores(), 1))
+	timeout := 2 * time.Hour * time.Duration(max(32/budget.Machine().Cores(), 1))
 	command := exec.CommandContext(ctx, "go", "test", "-json", "-count=1", "-timeout", timeout.String(), "./"+j.pkg)
 	command.Env = os.Environ()
 	if j.cores > 0 {
