@@ -93,9 +93,12 @@ func TestGatewayGivesOneAnswerOnBothSidesAndWhatItTakesComesBack(t *testing.T) {
 	m.wantDocuments(1, "narrow", bson.M{"state": "void"})
 
 	m.cli.Must("finish")
-	clitest.Eventually(t, "PostgreSQL's limits to end", func() bool {
-		return strings.Contains(m.transact(gatewayOp("put", "narrow", 4, `"state": "lost", "short": "long", "twice": 8`)), `"twice":8`)
+	clitest.Eventually(t, "the gateway to hear of the finish", func() bool {
+		return strings.Contains(m.transact(gatewayOp("update", "narrow", 3, `"twice": 9`)), `"twice":9`)
 	})
+	m.expectReply(invalid, gatewayOp("put", "narrow", 4, `"state": "lost"`))
+	m.expectReply(invalid, gatewayOp("put", "narrow", 4, `"short": "long"`))
+	m.expectReply(`"twice":8`, gatewayOp("put", "narrow", 4, `"state": "void", "short": "fit", "twice": 8`))
 	m.expectReply(`"AB12    "`, keyed("put", "padded", "AB12", ""))
 }
 
