@@ -78,8 +78,9 @@ func TestRulesAreRelaxedWhileAnotherTablesBuildKeepsFailing(t *testing.T) {
 	m.wantRows("SELECT count(*) FROM users", "(2)")
 }
 
+// MongoDB spins on a core for each of the two builds that are held.
 func TestRollbackEndsARuleThatAwaitedItsSuccessor(t *testing.T) {
-	m := migrate(t, setup{mongo: mongotest.Options{Args: []string{"--setParameter", "enableTestCommands=1"}}, schema: relaxedSchema})
+	m := migrate(t, setup{busy: true, mongo: mongotest.Options{Args: []string{"--setParameter", "enableTestCommands=1"}}, schema: relaxedSchema})
 	m.cutover()
 	m.holdBuilds("alwaysOn")
 	m.sql("CREATE INDEX ON accounts (tag); ALTER TABLE users ALTER mail DROP NOT NULL, DROP login")
