@@ -57,3 +57,13 @@ func TestBackupFromBeforeTheCutoverIsNeverOpen(t *testing.T) {
 	m.awaitSourceClosed()
 	m.wantRows("SELECT last_value = _tidemark.this_run() FROM _tidemark.confirmed_run", "(f)")
 }
+
+// A standby that has missed the abort, and is promoted, is in the same state as this backup.
+func TestSourceThatGoesBackIntoAnAbortedMigrationIsConfirmed(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	putBack := m.keepPostgres()
+	m.cli.Must("abort")
+	putBack()
+	m.awaitTrue("last_value = _tidemark.this_run() FROM _tidemark.confirmed_run")
+	m.sql("INSERT INTO acct VALUES (-1); TABLE acct")
+}

@@ -3,12 +3,14 @@ package postgres_test
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
@@ -112,4 +114,95 @@ func TestStandbyThatIsPromotedBesideItsPrimaryIsConfirmed(t *testing.T) {
 	f.eventually(func() bool { return inDoubt(f.side.Rehearse(f.ctx)) })
 	f.ok(f.side.ConfirmRun(f.ctx, func(context.Context) (bool, error) { return true, nil }))
 	promoted.exec("INSERT INTO acct VALUES (0)")
+}
+
+// Statements that waited would hold their tables, and so keep the abort from ever dropping the guards.
+func TestServerThatRestartsDuringAnAbortNeedsNoConfirmation(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	f.session(pgtest.App).do("BEGIN; TABLE acct")
+	ctx, giveUp := context.WithCancel(f.ctx)
+	retired := make(chan error)
+	go func() { retired <- f.side.Retire(ctx, true) }()
+	f.await("SELECT ending FROM _tidemark.migration")
+	giveUp()
+	f.require(<-retired != nil, "the guards were dropped under an open transaction")
+	f.restart()
+	f.exec("INSERT INTO acct VALUES (0); TABLE acct")
+}
+
+// One of Tidemark's own commits holds the fence like this for as long as a synchronous standby is away.
+func TestConfirmationTakesEffectWhileTheFenceIsHeld(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	f.restart()
+	holder := f.session(pgtest.Migrator).do("BEGIN; SELECT _tidemark.hold('m1')")
+	confirmed := make(chan error)
+	go func() { confirmed <- f.run(f.ctx, pgtest.Migrator, "SELECT _tidemark.confirm_run()") }()
+	f.await("EXISTS (SELECT FROM pg_locks WHERE NOT granted)")
+	f.exec("INSERT INTO acct VALUES (0); TABLE acct")
+	holder.do("COMMIT")
+	f.ok(<-confirmed)
+}
+
+// restoreDumpAfterCutover cuts over, and restores a dump from before that into the server that is still running.
+func (f *fixture) restoreDumpAfterCutover() {
+	f.Helper()
+	dump := filepath.Join(f.TempDir(), "dump")
+	f.tool(pgtest.Admin, "pg_dump", "--format", "custom", "--file", dump)
+	f.cutOver()
+	f.tool(pgtest.Admin, "pg_restore", "--clean", "--if-exists", "--single-transaction", dump)
+}
+
+func TestDumpThatIsRestoredIntoItsOwnRunTakesNoWriteUntilItIsConfirmed(t *testing.T) {
+	f := parallel(t, acct)
+	f.restoreDumpAfterCutover()
+	f.session(pgtest.App).refused(unconfirmed, "INSERT INTO acct VALUES (0)")
+	f.confirmIf(func() bool { return true })
+	f.exec("INSERT INTO acct VALUES (0)")
+}
+
+func TestRestoredSourceServesNoRowBeforeALeaderReachesIt(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	backup := f.on(f.server.NewStandby(t, "backup"))
+	backup.server.Stop()
+	f.restoreDumpAfterCutover()
+	knownbug.Expect(t, "a table from a dump answers a query", "not refused", succeeded(f.session(pgtest.App).try("TABLE acct")))
+	f.server.Stop()
+	f.ok(backup.server.Start(f.ctx))
+	knownbug.Expect(t, "a backup that is still in recovery answers a query", "not refused", succeeded(backup.session(pgtest.App).try("TABLE acct")))
+	f.ok(backup.server.Promote(f.ctx))
+	knownbug.Expect(t, "a restored table is dumped", "not refused", succeeded(backup.session(pgtest.App).dump("acct")))
+}
+
+func TestBackupFromBeforeTheUpgradeTakesNoWriteBeforeALeaderReachesIt(t *testing.T) {
+	t.Parallel()
+	f := unprepared(t, ownDatabase(t), acct)
+	f.installOld("format7").do("SELECT _tidemark.publish('m1'); SELECT _tidemark.enlist('m1', 'public.acct', 0)")
+	backup := f.on(f.server.NewStandby(t, "backup"))
+	backup.server.Stop()
+	f.side = f.open()
+	f.move(side.Standby)
+	f.server.Stop()
+	f.ok(backup.server.Start(f.ctx))
+	f.ok(backup.server.Promote(f.ctx))
+	knownbug.Expect(t, "an earlier release's guards pass any run", "not refused", succeeded(backup.session(pgtest.App).try("INSERT INTO acct VALUES (0)")))
+}
+
+func TestCopyOfTheDatabaseThatTakesItsNameTakesNoWriteBeforeALeaderReachesIt(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	admin := f.on(f.server)
+	admin.name = "template1"
+	alone := func(statement string) {
+		admin.admin("ALTER DATABASE " + f.name + " ALLOW_CONNECTIONS false")
+		admin.session(pgtest.Admin).do("SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE datname = '" + f.name + "'").do(statement)
+	}
+	alone("CREATE DATABASE backup TEMPLATE " + f.name)
+	admin.admin("ALTER DATABASE " + f.name + " ALLOW_CONNECTIONS true")
+	f.side = f.open()
+	f.cutOver()
+	alone("ALTER DATABASE " + f.name + " RENAME TO closed; ALTER DATABASE backup RENAME TO " + f.name)
+	knownbug.Expect(t, "a copy in the same run has the same numbers", "not refused", succeeded(f.session(pgtest.App).try("INSERT INTO acct VALUES (0)")))
 }

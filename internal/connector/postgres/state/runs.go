@@ -12,6 +12,9 @@ var runsScript string
 
 // ConfirmRun is side.TableFencer's.
 func (s State) ConfirmRun(ctx context.Context, live func(context.Context) (bool, error)) error {
+	if installed, err := s.Installed(ctx); err != nil || !installed { // The next query would put an error in the server's log.
+		return err
+	}
 	runs, err := collect[int64](ctx, s, `
 		SELECT run FROM _tidemark.this_run() AS run, _tidemark.confirmed_run, _tidemark.current($1) WHERE step IN ($2, $3) AND last_value <> run`,
 		s.Migration, int(side.Frozen), int(side.Live))

@@ -15,30 +15,26 @@ const confirmInterval = 200 * time.Millisecond
 
 // ConfirmSource has a live source serve again after each restart or failover, until ctx ends. Every control node does so, whether it leads or not.
 func (c *Connections) ConfirmSource(ctx context.Context) {
-	c.Loop(ctx,
-		upkeep("confirm that the source is live", OnlySource, confirmInterval, c.confirmSource),
-		upkeep("confirm that the source of a start is live", NoSide, confirmInterval, func(ctx context.Context, now schedule.Situation) error {
-			if now.State.Stage != plan.Starting {
-				return nil
-			}
-			now, err := c.Situation(ctx)
-			if err != nil || now.Sides == nil {
-				return err
-			}
-			return c.confirmSource(ctx, now)
-		}))
+	c.Loop(ctx, upkeep("confirm that the source is live", SourceAtOnce, confirmInterval, func(ctx context.Context, now schedule.Situation) error {
+		return c.confirmRun(ctx, now.State, now.Sides.Source)
+	}))
 }
 
-func (c *Connections) confirmSource(ctx context.Context, now schedule.Situation) error {
-	fencer := now.Sides.Source.As.TableFencer
-	if fencer == nil || !sourceServes(now.State) {
+// ConfirmRun is one round of Connections.ConfirmSource, for a migration that has ended.
+func (t *Term) ConfirmRun(ctx context.Context, state *plan.State, source side.Side) error {
+	return t.connections.confirmRun(ctx, state, source)
+}
+
+func (c *Connections) confirmRun(ctx context.Context, state *plan.State, source side.Side) error {
+	fencer := source.As.TableFencer
+	if fencer == nil || !sourceServes(state) {
 		return nil
 	}
 	err := fencer.ConfirmRun(ctx, func(ctx context.Context) (bool, error) {
 		latest, err := c.Records.Refresh(ctx) // This node may have been paused or cut off through a cutover.
-		return err == nil && latest.Migration == now.State.Migration && sourceServes(latest.State), err
+		return err == nil && latest.Migration == state.Migration && sourceServes(latest.State), err
 	})
-	if errors.Is(err, side.ErrNotPrepared) { // It has no guards yet.
+	if errors.Is(err, side.ErrNotPrepared) { // It has no guards.
 		return nil
 	}
 	return err

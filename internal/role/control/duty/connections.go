@@ -25,7 +25,8 @@ type Connections struct {
 
 	plain side.Opener
 	lock  chansync.Lock
-	sides *plan.Sides
+	// sides changes only under the lock.
+	sides atomic.Pointer[plan.Sides]
 	// unopened says that the latest try to open the sides failed.
 	unopened atomic.Bool
 	failed   atomic.Pointer[failedOpen]
@@ -84,7 +85,7 @@ func (c *Connections) Situation(ctx context.Context) (schedule.Situation, error)
 	if err := c.lock.Acquire(ctx); err != nil {
 		return c.latest(), err
 	}
-	if failed, now := c.failed.Load(), c.latest(); failed != earlier && failed.revision == now.Revision && c.sides == nil {
+	if failed, now := c.failed.Load(), c.latest(); failed != earlier && failed.revision == now.Revision && c.sides.Load() == nil {
 		c.lock.Release()
 		return now, failed.err
 	}
@@ -118,21 +119,29 @@ func (c *Connections) situationAndRelease(ctx context.Context) (schedule.Situati
 	for {
 		now := c.latest()
 		active := underWay(now.State)
-		if c.sides != nil && (!active || !c.sides.Matches(now.State)) {
-			go c.sides.Close()
-			c.sides = nil
+		if sides := c.sides.Load(); sides != nil && (!active || !sides.Matches(now.State)) {
+			go sides.Close()
+			c.sides.Store(nil)
 		}
 		if !active {
 			return now, nil
 		}
-		if c.sides != nil {
-			now.Sides, now.Direction = c.sides, c.sides.Direction(now.State.Live)
-			return now, nil
+		if both, open := c.withOpenSides(now); open {
+			return both, nil
 		}
 		if err := c.open(ctx); err != nil {
 			return now, err
 		}
 	}
+}
+
+// withOpenSides gives a situation the sides, if they are open for its state. It waits for nothing.
+func (c *Connections) withOpenSides(now schedule.Situation) (_ schedule.Situation, open bool) {
+	sides := c.sides.Load()
+	if open = sides != nil && sides.Matches(now.State); open {
+		now.Sides, now.Direction = sides, sides.Direction(now.State.Live)
+	}
+	return now, open
 }
 
 func (c *Connections) open(caller context.Context) error {
@@ -149,7 +158,8 @@ func (c *Connections) open(caller context.Context) error {
 	if !p.Matches(state.State) {
 		return errors.New("the plan changed while it was being read")
 	}
-	c.sides, err = p.Open(ctx, c.Open)
+	sides, err := p.Open(ctx, c.Open)
+	c.sides.Store(sides)
 	if c.unopened.Store(err != nil); err != nil && caller.Err() == nil {
 		c.failed.Store(&failedOpen{state.Revision, err})
 	}
@@ -203,8 +213,7 @@ func (t *Term) WithSource(ctx context.Context, state *plan.State, do func(*plan.
 func (c *Connections) Close() {
 	_ = c.lock.Acquire(context.Background()) // That context never ends.
 	defer c.lock.Release()
-	if c.sides != nil {
-		c.sides.Close()
-		c.sides = nil
+	if sides := c.sides.Swap(nil); sides != nil {
+		sides.Close()
 	}
 }

@@ -21,6 +21,8 @@ const (
 	OnlySource
 	// OnlyTarget is OnlySource for the target.
 	OnlyTarget
+	// SourceAtOnce is OnlySource that waits for no try to open both sides, and is met during a start too.
+	SourceAtOnce
 	// EndedTarget needs a migration that is over. The situation has its target, opened as the gateways have it.
 	EndedTarget
 	// NoSide is met at every stage, and the situation has only the state.
@@ -62,15 +64,23 @@ type ownSide struct {
 func (v *view) situation(ctx context.Context, needs Needs) (_ schedule.Situation, met bool) {
 	c := v.connections
 	now := c.latest()
+	together, open := c.withOpenSides(now)
 	v.closeUnless(func(o ownSide) bool {
 		if o.sides == nil {
 			return time.Until(o.retry) > 0
 		}
-		return o.sides.Matches(now.State) && o.ended == now.State.Over() && (o.ended || c.unopened.Load())
+		return o.sides.Matches(now.State) && o.ended == now.State.Over() && (o.ended || !open)
 	})
 	switch needs {
 	case NoSide:
 		return now, true
+	case SourceAtOnce:
+		if !underWay(now.State) {
+			return now, false
+		} else if open {
+			return together, true
+		}
+		return v.withOwn(ctx, now, side.Source)
 	case EndedTarget:
 		if !now.State.Over() {
 			return now, false

@@ -61,7 +61,7 @@ func New(ctx context.Context, term *duty.Term) (*Warden, error) {
 // Start starts each side's loop. They run while the migration is halted or paused, and after its end.
 func (w *Warden) Start(ctx context.Context) {
 	w.term.Go(func() { w.tryKey(ctx) })
-	w.term.Loop(ctx, w.watchPresent(side.Source), w.watchPast(side.Source, "close the source's moved tables again"), w.droppingLog())
+	w.term.Loop(ctx, w.watchPresent(side.Source), w.watchPast(side.Source, "close the source's moved tables again"), w.tendingEndedSource())
 	w.term.Loop(ctx, duty.Chore{What: "close the source's former primary", Needs: duty.NoSide, Pace: untilGone, Do: w.closeFormer})
 	w.term.Loop(ctx, w.watchPresent(side.Target), w.watchPast(side.Target, "close the ended migration's target again"))
 }
@@ -102,10 +102,11 @@ func untilGone(failures int) time.Duration {
 	return min(roundInterval*time.Duration(1+failures/10), goneStoreInterval)
 }
 
-// droppingLog drops an ended migration's hold on the source's log, which a standby that is promoted may bring back.
-func (w *Warden) droppingLog() duty.Chore {
+// tendingEndedSource deals with what a standby that is promoted, or a backup, may bring back of an ended migration:
+// its hold on the source's log, and after an abort the guards that wait for the server to be confirmed.
+func (w *Warden) tendingEndedSource() duty.Chore {
 	return duty.Chore{
-		What: "drop the ended migration's log", Needs: duty.NoSide, Quiet: true, Limit: relapseTimeout,
+		What: "free the source from the ended migration", Needs: duty.NoSide, Quiet: true, Limit: relapseTimeout,
 		Pace: func(int) time.Duration { return dropLogInterval },
 		Do: func(ctx context.Context, now schedule.Situation) error {
 			if now.State.Stage != plan.Ended || now.State.SourceLeft {
@@ -119,7 +120,7 @@ func (w *Warden) droppingLog() duty.Chore {
 				if source.As.Keeper == nil {
 					return nil
 				}
-				return source.DropLog(ctx, 0)
+				return errors.Join(w.term.ConfirmRun(ctx, now.State, source), source.DropLog(ctx, 0))
 			})
 		},
 	}

@@ -49,6 +49,8 @@ BEGIN
     IF (was IN (1, 4)) <> (m.step IN (1, 4)) THEN
         PERFORM _tidemark.define_read_guard(m);
         PERFORM _tidemark.discard_plans() WHERE was IN (1, 4);
+    ELSIF m.step = 4 AND m.ending THEN
+        PERFORM _tidemark.define_read_guard(m);
     END IF;
     PERFORM _tidemark.forget_keys() WHERE was IN (2, 3, 5) AND m.step IN (1, 4, 6);
     PERFORM _tidemark.set_keepers(m.step <> 4), _tidemark.admit_dumps();
