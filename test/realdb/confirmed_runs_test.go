@@ -66,4 +66,6 @@ func TestSourceThatGoesBackIntoAnAbortedMigrationIsConfirmed(t *testing.T) {
 	putBack()
 	m.awaitTrue("last_value = _tidemark.this_run() FROM _tidemark.confirmed_run")
 	m.sql("INSERT INTO acct VALUES (-1); TABLE acct")
+	m.cli.Must("accept-loss")
+	m.wantRows("SELECT to_regnamespace('_tidemark') IS NULL", "(t)")
 }

@@ -13,7 +13,7 @@ import (
 func TestWhatRefusesACutoverSinceTheUpgradeRefusesNoRollback(t *testing.T) {
 	t.Parallel()
 	earlier := clitest.Release(t, "v0.6.0")
-	m := prepareNow(t, setup{schema: acct + "REVOKE SELECT ON acct FROM payments; GRANT SELECT (id, bal) ON acct TO payments"})
+	m := prepareNow(t, setup{schema: acct + "REVOKE SELECT ON acct FROM payments; GRANT SELECT (id, bal) ON acct TO payments; GRANT SELECT ON acct TO tidemark"})
 	m.restartAs(earlier, (*local.Node).Wipe)
 	m.startFromInit()
 	m.pg.NewStandby(t, "reports", "cluster_name = 'reports'")

@@ -41,6 +41,15 @@ func TestDDLOpensNoClosedTableWithoutEventTriggers(t *testing.T) {
 	app.refused(denied, "TRUNCATE person")
 }
 
+func TestDDLOpensNoTableThatAnEarlierReleaseClosedWithoutEventTriggers(t *testing.T) {
+	f := parallel(t, acct)
+	f.cutOver()
+	app := f.withoutEventTriggers().session(pgtest.App).do("GRANT ALL ON acct TO payments")
+	knownbug.Expect(t, "a closed table is dumped just after a GRANT", "not refused", succeeded(app.dump("acct")))
+	app.do("DROP TABLE acct;" + acct)
+	knownbug.Expect(t, "a remade table is open until Tidemark's next look", "not refused", succeeded(app.try("INSERT INTO acct VALUES (0)")))
+}
+
 func TestEventTriggersThatAreSwitchedOffBlockTheCutover(t *testing.T) {
 	t.Parallel()
 	f := prepared(t, ownDatabase(t, "event_triggers = off"), acct)
