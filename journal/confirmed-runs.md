@@ -33,4 +33,17 @@ Such a dispute refuses every switch anyway. So each host of the URL that answers
 
 No statement failed. The larger cost is a dependence: with no control node, or with a promoted server that the URL does not list, the migrated tables stay shut until somebody runs the statement in the error.
 
-**What is left.** A backup from before `start` or before the upgrade has no such guards. A dump that is restored into the run from which it came passes them. `COPY … TO` meets no guard.
+**What a second tester found.** Each is a way for a live server to stay shut, but for the last.
+
+| Trigger | Before | Now |
+|---|---|---|
+| A crash while `abort` waits to drop the guards, under six writers | Nobody confirmed an ending migration. Each statement held its table for its 2 s, so the guards could not be dropped either: shut for all 25 s that the traffic went on | Guards that are being removed test no run |
+| A backup, or a standby that missed the abort, comes back afterwards | Shut until somebody ran the statement, while `status` said that the source takes writes | The leader confirms it at its look for a slot that has come back, every 15 s. A faster look would go on for ever, at a server that may be gone |
+| The control nodes start while the target is down | Shut for 15.8 s, the time of a try to open both sides | The duty opens the source by itself unless both are open already |
+| Another session holds the fence's row, as a commit does that waits for a standby | The confirmation waited behind it. Only a test has forced this; three restarts did not | The sequence is set before the row is locked |
+| A dump is restored into the run from which it came | It took writes | A run's mark includes the sequence's own number, which a dump changes. The write guard has that as a constant |
+
+"Any control node" was wrong too. It has to read the state afresh, which takes a majority, and without that it could confirm a backup after a cutover that it had missed.
+
+**What is left.** A backup from before `start` or before the upgrade has no such guards. A copy by `CREATE DATABASE … TEMPLATE` keeps every number, and only a query of `pg_database` in each statement would tell it.
+`COPY … TO` meets no guard. The read guard passes a table from a dump, and a server in recovery.
