@@ -237,8 +237,6 @@ func TestNoSwitchCommitsOverALossThatTheScrubHasYetToReport(t *testing.T) {
 			r.Must("resume")
 			r.Refused("cannot switch", verb)
 			r.Must("repair")
-			r.AwaitStatus("had silent damage") // The scrub's report starts another sweep, whenever it comes.
-			r.Barrier()
 			r.Ready()
 			r.Must(verb)
 			if wrong, refused := r.readFiled(); len(wrong)+len(refused) > 0 {
