@@ -54,7 +54,8 @@ Binding turns a weight that is too low into a failure of that test alone, and `c
 | Two shards, with one writer | 3 | 2.0 to 2.8 | 4 |
 | Two shards, and a copy into 16 indexes | 3 | 2.8, **and it failed** | 5 |
 | An upgrade drill on a replica set | 2 | 1.9, **and all five switches were given up** | 4 |
-| An upgrade drill on two shards | 4 | 3.6 | 5 |
+| An upgrade drill on two shards | 5 | 4.7, **and calls queued for seconds with no fault** | 7 |
+| A whole cluster with two databases, offered 10,000 writes a second | 2 | Full, **and a cutover was given up in one run of three, with v0.6.0 too** | 4 |
 | A story of an upgrade | 2 | 0.5 | 1, in a pair |
 | The drills with every server replicated | Not measured | | 8 and 10 |
 
