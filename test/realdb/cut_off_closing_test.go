@@ -14,6 +14,7 @@ func TestClosingOfARestoredSourceEndsItsTransactionsThoughTheLeaderChanges(t *te
 	m.cutover()
 	m.onControlNodes((*local.Node).Kill)
 	putBack()
+	m.asAdmin("SELECT _tidemark.confirm_run()") // by mistake, or no write would begin
 	writer := m.pg.Connect(t, pgtest.App)
 	m.did(writer.Exec(t.Context(), "BEGIN; UPDATE acct SET bal = 9 WHERE id = 1"))
 	m.asAdmin("REVOKE EXECUTE ON FUNCTION pg_terminate_backend FROM PUBLIC")
