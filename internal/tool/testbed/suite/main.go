@@ -171,7 +171,7 @@ func (j job) run(ctx context.Context, cores budget.Cores) *result {
 		command.Args = append(command.Args, fmt.Sprint("-parallel=", 4*j.cores))
 	}
 	command.Args = append(command.Args, j.flags...)
-	// The built-in stores and their faults are tested on a real disk.
+	// The built-in stores' own tests and those of test/e2e run on a real disk.
 	if disk := os.Getenv(diskVariable); disk != "" && (j.cores > 0 || j.pkg == "test/e2e") {
 		command.Env = append(command.Env, "TMPDIR="+disk)
 	}
