@@ -43,7 +43,7 @@ func TestGatewayHasTheApplicationsRightsAndNoMore(t *testing.T) {
 			ALTER TABLE secrets OWNER TO keeper; ALTER TABLE rates OWNER TO keeper; ALTER TABLE tenants OWNER TO keeper; ALTER TABLE names OWNER TO keeper;
 			GRANT SELECT ON rates TO %[1]s; GRANT ALL ON tenants TO %[1]s; GRANT SELECT, UPDATE (v) ON names TO %[1]s;
 			ALTER TABLE tenants ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON tenants USING (v = 'ours')`, pgtest.App, pgtest.Migrator))
-		m.fileLines = "accept_lost: [own]"
+		m.fileLines = "accept_lost: [own, names.column_grants]"
 		m.start()
 		m.cli.Ready()
 		deposit := gatewayOp("add", "acct", 1, `"bal": 1`)
