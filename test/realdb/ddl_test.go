@@ -1,6 +1,7 @@
 package realdb
 
 import (
+	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -18,8 +19,8 @@ const ddlSchema = `
 	CREATE TABLE pay_b PARTITION OF pay FOR VALUES FROM (10) TO (20);
 	INSERT INTO pay SELECT g, g FROM generate_series(0, 19) g;`
 
-// change is DDL, and the table that it halts, if any.
-type change struct{ ddl, halts string }
+// change is DDL, the table that it halts, if any, and the flags that its recopy then needs.
+type change struct{ ddl, halts, flags string }
 
 // Each list is one history. Its changes are made in turn, each a moment before a cutover.
 var histories = map[string][]change{
@@ -53,9 +54,12 @@ var histories = map[string][]change{
 	"content": {
 		{ddl: "ALTER TABLE acct ALTER bal TYPE bigint USING bal * 100"},
 		{ddl: "ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'"},
-		{ddl: "ALTER TABLE acct DROP feels, ADD feels mood"},
+		{ddl: "ALTER TABLE acct DROP feels, ADD feels mood", halts: "acct", flags: "--field acct.feels=feels_anew"},
 		// PostgreSQL refuses this for a published table, and not for its partition.
 		{ddl: "ALTER TABLE pay_b SET UNLOGGED; UPDATE pay_b SET n = -1; ALTER TABLE pay_b SET LOGGED"},
+	},
+	"column made again before the target was live": {
+		{ddl: "ALTER TABLE acct DROP feels, ADD feels mood"},
 	},
 	"harmless": {
 		{ddl: "ALTER TYPE mood ADD VALUE 'glad'; ALTER TABLE acct ADD CHECK (bal >= 0), ALTER bal SET DEFAULT 1; COMMENT ON TABLE acct IS 'x'"},
@@ -104,7 +108,7 @@ func TestNoChangeOfSchemaSlipsThroughACutover(t *testing.T) {
 						t.Fatalf("the cutover was not refused:\n%s", output)
 					}
 					m.awaitHalt(c.halts)
-					m.cli.Must("recopy", c.halts)
+					m.cli.Must(append([]string{"recopy", c.halts}, strings.Fields(c.flags)...)...)
 					if name == "gone" {
 						m.leftOut = append(m.leftOut, c.halts)
 					}
