@@ -5,10 +5,10 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -175,13 +175,15 @@ func (j job) run(ctx context.Context, cores budget.Cores) *result {
 	if disk := os.Getenv(diskVariable); disk != "" && (j.cores > 0 || j.pkg == "test/e2e") {
 		command.Env = append(command.Env, "TMPDIR="+disk)
 	}
-	var output bytes.Buffer
-	command.Stdout, command.Stderr = &output, &output
-	began := time.Now()
-	r := &result{job: j, err: cores.Run(command)}
+	output, written := io.Pipe()
+	command.Stdout, command.Stderr = written, written
+	began, r := time.Now(), &result{job: j}
+	var reading sync.WaitGroup
+	reading.Go(func() { r.read(output, os.Stdout) })
+	r.err = errors.Join(cores.Run(command), written.Close())
+	reading.Wait()
 	if r.took = time.Since(began); command.ProcessState != nil {
 		r.computed = command.ProcessState.UserTime() + command.ProcessState.SystemTime()
 	}
-	r.read(output.String())
 	return r
 }

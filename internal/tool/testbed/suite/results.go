@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -25,6 +26,7 @@ const (
 type test struct {
 	name, verdict string
 	output        []string
+	printed       bool
 	// cores, waited, held and busy are what it reported, if it was admitted.
 	cores, waited, held, busy float64
 }
@@ -37,10 +39,14 @@ type result struct {
 	tests                 []*test
 }
 
-// read takes in the output of go test -json.
-func (r *result) read(output string) {
+// read takes in the output of go test -json as it comes, and prints each failed test to w at once.
+func (r *result) read(output io.Reader, w io.Writer) {
 	tests := map[string]*test{}
-	for line := range strings.Lines(output) {
+	for lines := bufio.NewReader(output); ; {
+		line, _ := lines.ReadString('\n') // A job that breaks off has an exit status to say so.
+		if line == "" {
+			break
+		}
 		var event struct{ Action, Test, Output, Key, Value string }
 		if json.Unmarshal([]byte(line), &event) != nil {
 			event.Output = line
@@ -54,6 +60,10 @@ func (r *result) read(output string) {
 			_, _ = fmt.Sscan(event.Value, &t.cores, &t.waited, &t.held, &t.busy) // The figures are only for the summary.
 		case event.Action == "pass", event.Action == "fail", event.Action == "skip":
 			t.verdict = event.Action
+		}
+		if strings.HasPrefix(event.Output, "--- FAIL: "+t.name) {
+			t.printed = true
+			fmt.Fprintf(w, "FAIL  %s  %s\n%s", r.job, t.name, strings.Join(t.output, ""))
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(tests)) {
@@ -78,7 +88,9 @@ func (r *result) report() string {
 	}
 	var lines []string
 	for _, t := range r.failures() {
-		lines = append(lines, t.output...)
+		if !t.printed {
+			lines = append(lines, t.output...)
+		}
 	}
 	return fmt.Sprintf("%sFAIL  %s  %.0f s: %v\n", strings.Join(lines, ""), r.job, r.took.Seconds(), r.err)
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -9,14 +10,14 @@ import (
 
 func TestSummaryNamesEveryFailureAndNoPass(t *testing.T) {
 	r := &result{job: job{pkg: "test/realdb"}, err: errors.New("exit status 1"), took: time.Minute}
-	r.read(`{"Action":"output","Test":"TestGood","Output":"all is well\n"}
+	r.read(strings.NewReader(`{"Action":"output","Test":"TestGood","Output":"all is well\n"}
 {"Action":"attr","Test":"TestGood","Key":"budget","Value":"2 7.0 30.0 1.5"}
 {"Action":"pass","Test":"TestGood"}
 {"Action":"output","Test":"TestBad","Output":"a row was lost\n"}
 {"Action":"fail","Test":"TestBad"}
 {"Action":"output","Test":"TestCutShort","Output":"panic: test timed out\n"}
 go: a line that is no event
-`)
+`), io.Discard)
 	var summary strings.Builder
 	if summarize(&summary, []*result{r}, time.Minute, 4) {
 		t.Error("the run passed")
@@ -34,5 +35,29 @@ go: a line that is no event
 func TestJobThatFailsWithoutAWordFailsTheRun(t *testing.T) {
 	if summarize(new(strings.Builder), []*result{{}, {err: errors.New("signal: killed")}}, time.Minute, 4) {
 		t.Error("the run passed")
+	}
+}
+
+// reading is input that ends at once, and calls the function when it is asked for.
+type reading func()
+
+func (f reading) Read([]byte) (int, error) {
+	f()
+	return 0, io.EOF
+}
+
+func TestFailureIsPrintedOnceAndBeforeItsPackageGoesOn(t *testing.T) {
+	r := &result{job: job{pkg: "test/realdb"}, err: errors.New("exit status 1")}
+	var printed strings.Builder
+	var soFar string
+	r.read(io.MultiReader(strings.NewReader(`{"Action":"output","Test":"TestBad/case","Output":"a row was lost\n"}
+{"Action":"output","Test":"TestGood","Output":"all is well\n"}
+{"Action":"output","Test":"TestBad/case","Output":"--- FAIL: TestBad/case (1.00s)\n"}
+`), reading(func() { soFar = printed.String() })), &printed)
+	if want := "FAIL  test/realdb  TestBad/case\na row was lost\n--- FAIL: TestBad/case (1.00s)\n"; soFar != want {
+		t.Errorf("before the next line it printed %q, want %q", soFar, want)
+	}
+	if strings.Contains(r.report(), "a row was lost") {
+		t.Error("the package's end repeats the failure")
 	}
 }
