@@ -53,6 +53,8 @@ type Config struct {
 	// GatewayFence says that the database allows no change to its users' rights, so
 	// that the fence applies to Execute alone.
 	GatewayFence bool
+	// Accepted has the names of what the operator accepts, among them any of the side's Risks.
+	Accepted []string
 	// Migration identifies one run of start: up to 32 lower-case letters and
 	// digits. Every write names it, and a shard that has no record of it
 	// refuses with ErrNotPrepared. It is empty outside a migration.
