@@ -2,12 +2,9 @@ package realdb
 
 import (
 	"context"
-	"errors"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
-
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func migrateLogins(t *testing.T) *migration {
@@ -111,7 +108,7 @@ func TestExcludedValuesAreNotKeptUnderAKeyThatIsSeenToBeUsedAgain(t *testing.T) 
 }
 
 func TestResetOfExcludedValuesThatCannotTellTheNewRowsIsRefused(t *testing.T) {
-	for want, wayOn := range map[string][]string{"(1,1,old) (2,2,kept)": {"--keep-excluded", "login"}, "(1,1,) (2,2,)": {"--reset-excluded", "login", "--accept-loss", "login"}} {
+	for want, wayOn := range map[string][]string{"(1,1,old) (2,2,kept)": {"--keep-excluded", "login", "--accept-loss", "login"}, "(1,1,) (2,2,)": {"--reset-excluded", "login", "--accept-loss", "login"}} {
 		t.Run(wayOn[0], func(t *testing.T) {
 			m := migrateLogins(t)
 			m.loseTargetLogOf(func() { // The server numbers them anew, as in a restore.
@@ -136,12 +133,12 @@ func TestKeptExcludedValuesGoToNoNewRowOfARestoredCollection(t *testing.T) {
 	})
 	m.cli.Must("recopy", "--keep-excluded", "login")
 	m.startWorkers()
+	m.awaitBlocker("could keep a deleted row's excluded values, because nothing shows")
+	m.cli.Refused("could keep a deleted row's", "rollback")
+	m.wantRows("SELECT * FROM login ORDER BY id", "(1,1,old) (2,2,kept)")
+	m.cli.Must("recopy", "--reset-excluded", "login", "--accept-loss", "login")
 	m.rollback()
-	var verdict error
-	if m.text("SELECT hash FROM login WHERE age = 30") == "(old)" {
-		verdict = errors.New("the new row has the deleted one's value")
-	}
-	knownbug.Expect(t, "--keep-excluded is believed where nothing shows which documents are new", "deleted one's", verdict)
+	m.wantRows("SELECT * FROM login ORDER BY id", "(1,30,) (2,2,)")
 }
 
 func TestRecopyThatFindsTheLogLostAsksAboutExcludedValues(t *testing.T) {

@@ -31,12 +31,14 @@ func (c ExcludedChoice) Check(tables []*record.Table) error {
 	return nil
 }
 
-// Resets returns those of some keys of a table in Reset whose rows may be new. For one in Keep, it fails if any is seen to be.
+// Resets returns those of some keys of a table in Reset whose rows may be new. For one in Keep, it fails if any may be.
 func (c ExcludedChoice) Resets(ctx context.Context, live side.Side, t *record.Table, keys []record.Key) ([]record.Key, error) {
 	fresh, err := keys, side.ErrAgesUnknown
 	if editor := live.As.Editor; editor != nil {
 		fresh, err = editor.MayBeNew(ctx, t, keys)
 	}
+	const eitherLoss = "if no key has been used again, give `tidemark recopy` --keep-excluded TABLE with --accept-loss TABLE; " +
+		"otherwise save those values, and give it --reset-excluded TABLE with --accept-loss TABLE"
 	unknown, keeps := errors.Is(err, side.ErrAgesUnknown), slices.Contains(c.Keep, t.Name)
 	switch {
 	case keeps && err == nil && len(fresh) > 0:
@@ -47,13 +49,16 @@ func (c ExcludedChoice) Resets(ctx context.Context, live side.Side, t *record.Ta
 	case !unknown:
 		return fresh, err
 	case keeps:
-		return nil, nil
+		return nil, &side.MigrationError{
+			Cause: fmt.Sprintf("a new row of table %q could keep a deleted row's excluded values, because %v", t.Name, err),
+			WayOn: eitherLoss,
+		}
 	case slices.Contains(c.AcceptLoss, t.Name):
 		return keys, nil
 	}
 	return nil, &side.MigrationError{
 		Cause: fmt.Sprintf("a reset would take the excluded values from every row of table %q, because %v", t.Name, err),
-		WayOn: "if no new row has had a deleted one's key, give `tidemark recopy` --keep-excluded TABLE; otherwise save those values, and give it --reset-excluded TABLE with --accept-loss TABLE",
+		WayOn: eitherLoss,
 	}
 }
 
