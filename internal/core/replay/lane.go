@@ -138,8 +138,10 @@ func (l *lane) stored(ctx context.Context) (side.Cursor, error) {
 	switch {
 	case stored.Generation > l.feed.State.Generation:
 		return stored, ErrContested
-	case !ok || stored.Behind(l.cursor):
-		return stored, fmt.Errorf("%w: lane %v is at %v, and was at %v", side.ErrLostData, l.id, stored, l.cursor)
+	case !ok:
+		return stored, fmt.Errorf("%w: it no longer has the position of replay's lane %d", side.ErrLostData, l.id.Index)
+	case stored.Behind(l.cursor):
+		return stored, fmt.Errorf("%w: replay's lane %d went back from position %s to %s", side.ErrLostData, l.id.Index, l.cursor.Position, stored.Position)
 	}
 	return stored, nil
 }
