@@ -56,6 +56,8 @@ type Halt struct {
 	Limit    int64     `json:"limit,omitempty"`
 	Detail   string    `json:"detail,omitempty"`
 	Revision uint64    `json:"revision,omitempty"`
+	// ByHand says that a source which has lost its fence has not gone back in time, so its log has all that it took meanwhile.
+	ByHand bool `json:"by_hand,omitempty"`
 	// Text is all the words of a halt that was stored before halts had causes.
 	Text string `json:"text,omitempty"`
 }

@@ -43,7 +43,7 @@ func (r *Record) CatchUp(ctx context.Context, now schedule.Situation, stream int
 		} else if now.State.Halt.Is(plan.RecordBehind) { // That part was searched, under the record that has been lost. Finish says so, and is the way on.
 			return err
 		}
-		return r.put(ctx, now.State, []plan.ForeignWrite{{Side: now.State.Live.Other(), Op: plan.ForeignGap, Stream: stream, Position: unread.After}})
+		return r.putGap(ctx, now.State, stream, unread.After)
 	}
 	// A worker that tries its watch again takes the log away, if that has room for one reader only. So go on while there is headway.
 	return unread.WhileMoving(func() error { return duty.Outlast(ctx, read) })
@@ -68,6 +68,10 @@ func (r *Record) put(ctx context.Context, state *plan.State, writes []plan.Forei
 		return errors.New("the live side changed meanwhile")
 	}
 	return err
+}
+
+func (r *Record) putGap(ctx context.Context, state *plan.State, stream int, after side.Position) error {
+	return r.put(ctx, state, []plan.ForeignWrite{{Side: state.Live.Other(), Op: plan.ForeignGap, Stream: stream, Position: after}})
 }
 
 // read moves the stretch on past what it has recorded.

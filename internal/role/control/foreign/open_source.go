@@ -36,6 +36,7 @@ func (r *Record) searchSource(ctx context.Context, now schedule.Situation) error
 	}
 	source := now.Direction.Standby
 	return side.EachShard(ctx, source, func(ctx context.Context, shard int) error {
+		watched, _ := r.term.Board.Unwatched(shard)
 		_, err := source.Fence(ctx, shard)
 		var head side.Position
 		if err == nil {
@@ -45,6 +46,14 @@ func (r *Record) searchSource(ctx context.Context, now schedule.Situation) error
 			return nil
 		} else if err != nil {
 			return err
+		}
+		// A restored source gives out its positions again, so a search from the watch's would pass over its first writes.
+		// The halt is read after the fence, since it is told of a reopening by hand before the fence is back.
+		halt := r.term.Latest().Halt
+		if source.Layout().Direct && (head.Before(watched) || halt.Is(plan.SourceDataLost) && !halt.ByHand) {
+			if err := r.putGap(ctx, now.State, shard, watched); err != nil {
+				return err
+			}
 		}
 		return r.CatchUp(ctx, now, shard, head)
 	})

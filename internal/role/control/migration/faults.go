@@ -60,6 +60,18 @@ func (e ShardFaulted) covered(state *plan.State) bool {
 	})
 }
 
+// SourceReopened says how a source that stands by came to be open, before it is closed again and no longer shows that.
+type SourceReopened struct{ ByHand bool }
+
+func (e SourceReopened) apply(c *Change) error {
+	if !c.Halt.Is(plan.SourceDataLost) || c.Halt.ByHand == e.ByHand {
+		return errNoChange
+	}
+	halt := *c.Halt
+	halt.ByHand, c.Halt = e.ByHand, &halt
+	return nil
+}
+
 // AttemptsSkipped raises the attempt as if two had been given up, so that a live side which has lost data can be closed
 // under the first and opened under the second. Attempt is the one that it was seen under.
 type AttemptsSkipped struct{ Attempt uint64 }

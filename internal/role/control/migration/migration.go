@@ -27,7 +27,7 @@ var _ = []Event{
 	Started{}, Prepared{}, Adjusted{}, PasswordsChanged{}, Finished{}, Aborted{}, Retired{},
 	PastFound{},
 	JobDone{}, SweepAsked{}, Swept{},
-	ShardFaulted{}, FencesAhead{}, Halted{},
+	ShardFaulted{}, SourceReopened{}, FencesAhead{}, Halted{},
 	Revised{}, CollectionsSeen{}, LeftBehind{},
 	SwitchBegun{}, SwitchFenced{}, SwitchGivenUp{}, SwitchCarriedOut{},
 	TargetClosed{}, StrandedListed{}, StrandedDismissed{}, TargetRejoined{},

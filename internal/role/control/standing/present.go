@@ -116,10 +116,22 @@ func (d *decision) keepStandby(role side.Role, shards []Shard) {
 		}
 	}
 	if takeBack {
+		if role == side.Source && shards[0].Direct {
+			undone, _ := d.tablesUndone()
+			d.noteReopening(!undone)
+		}
 		d.do(Action{Act: TakeBack})
+	} else if role == side.Source && shards[0].behind(closing.To) && shards[0].Fence.Attempt < d.State.Attempt {
+		d.noteReopening(false)
 	}
 	if closing.Shards != nil {
 		d.do(closing)
+	}
+}
+
+func (d *decision) noteReopening(byHand bool) {
+	if d.State.Halt.Is(plan.SourceDataLost) && d.State.Halt.ByHand != byHand {
+		d.note(migration.SourceReopened{ByHand: byHand})
 	}
 }
 

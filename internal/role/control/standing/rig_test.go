@@ -114,6 +114,8 @@ func words(v Verdict, role side.Role) string {
 			word = "ahead"
 		case migration.PlanAhead:
 			word = fmt.Sprint("revision-", e.Revision)
+		case migration.SourceReopened:
+			word = map[bool]string{true: "by-hand", false: "restored"}[e.ByHand]
 		case migration.Reclosing:
 			word = "reclosing"
 		}

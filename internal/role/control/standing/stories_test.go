@@ -170,6 +170,8 @@ func TestASourceThatHasGoneBackIntoAnEndedMigration(t *testing.T) {
 	}
 	tell(t, Question{Of: side.Source}, side.Source, []story{
 		{name: "while the live target is down", scene: withoutTarget().showing(tables, Reading{Undone: true}), want: "take-back close lost"},
+		{name: "or was reopened by hand", scene: running(side.Target).halted(plan.SourceDataLost).fenced(side.Source, "", absent), want: "by-hand take-back close lost"},
+		{name: "and was restored after that", scene: withoutTarget().showing(tables, Reading{Undone: true}).with(func(s *scene) { s.State.Halt.ByHand = true }), want: "restored take-back close lost"},
 		{name: "or has left by an end that the record lacks", scene: withoutTarget(), want: "lost"},
 		{name: "while live in the next", scene: running(side.Source).afterAWave().fenced(side.Source, "", absent), want: "fault close-moved"},
 	})
