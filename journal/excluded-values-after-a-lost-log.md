@@ -19,3 +19,7 @@ By reading, a restarted server may give its highest number again, so the latest 
 By reading, too, every row is reset once all 100 noted documents are gone.
 
 **Experiments towards more numbers.** `$sample` with `$meta` gave no record numbers. `$_startAt` finds a document by its number on a replica set, but a router refuses it, and also `$_internalOwningShard`. No fix was coded.
+
+**Keeping was believed where nothing could check it.** On a restored or sharded collection, `--keep-excluded` went ahead, and a new row got a deleted one's values. An update and a delete followed by an insert leave the same document there, so no answer is right for both.
+Either choice now stops the job before it writes, until `--accept-loss` names the table (`TestKeptExcludedValuesGoToNoNewRowOfARestoredCollection`).
+The other design allows `exclude` only where a default gives the key, and drops both flags. It was not taken: while MongoDB is live the application makes the keys, whatever the default is, and migrations that v0.6.0 began have other keys.

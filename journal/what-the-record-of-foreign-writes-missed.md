@@ -48,3 +48,16 @@ The rig now uses another port for that step. Tidemark does not make a new client
 **A gap that was none.** In the first run of the whole suite, two tests of restored control disks could not `finish`. The old record asked for a part of PostgreSQL's log that the later one had searched and let go, and that went on record as a gap, but only if the slot had moved by then. Under such a record `finish` now lists that part as not checked, as it does its other checks.
 
 **A record that was wanted.** Tidemark's own renaming of a restored standby's collection was at first left off the record, as a false alarm. But that collection holds documents which a closed side acknowledged, and the record is the only thing that makes the operator look, so it was put back.
+
+## A restored PostgreSQL
+
+It got a gap only by chance: if it had no slot, and its log had already passed the watch's position. A restored server gives out its positions again. So the search found nothing to read, or began after the first writes.
+
+| Option | Verdict |
+|---|---|
+| A gap when the log ends before the watch's position | Not enough. A copy of the volume has its slot, and once it has written 16 MiB more, the search reads on with no error. Kept for a restore of both sides, whose halt is about the target |
+| Search from the restored slot's position | A base backup has no slot. A volume's slot is from before the backup's end, so the application's own last writes would be listed as foreign |
+| A gap at every such halt | False for a source that was reopened by hand, whose log is whole |
+| **A gap unless the warden has seen that it was reopened by hand** | Chosen. Its fence has gone, and no closed table is older than it was. That shows only until the source is closed again, so the halt keeps it |
+
+Test: `TestRestoredSourceLeavesAGapOnRecord`. Both of its cases passed `recopy` with nothing on record before.
