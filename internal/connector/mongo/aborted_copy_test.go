@@ -9,6 +9,8 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
+	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -61,7 +63,7 @@ func (f *fixture) nextWave(name string, table *record.Table) *fixture {
 func (f *fixture) wantRatesWritable(entrances []*mongo.Database) {
 	f.Helper()
 	for _, db := range entrances {
-		f.okay(db.Collection("rates").DeleteOne(f.ctx, doc("_id", -1)))
+		f.okay(db.Collection("rates").DeleteOne(f.ctx, store.Doc("_id", -1)))
 	}
 }
 
@@ -70,30 +72,30 @@ func (f *fixture) wantPlaceholder(when string, users ...*mongo.Database) {
 	f.Helper()
 	for i, db := range append(slices.Clone(users), f.admin) {
 		c := db.Collection("accounts")
-		_, count := c.CountDocuments(f.ctx, doc())
+		_, count := c.CountDocuments(f.ctx, store.Doc())
 		_, estimate := c.EstimatedDocumentCount(f.ctx)
 		_, insert := c.InsertOne(f.ctx, accountDocument(99))
-		_, update := c.UpdateMany(f.ctx, doc(), doc("$inc", doc("balance", 1)))
-		_, remove := c.DeleteMany(f.ctx, doc())
+		_, update := c.UpdateMany(f.ctx, store.Doc(), store.Doc("$inc", store.Doc("balance", 1)))
+		_, remove := c.DeleteMany(f.ctx, store.Doc())
 		_, watch := c.Watch(f.ctx, bson.A{})
 		for call, err := range map[string]error{
-			"find": c.FindOne(f.ctx, doc("_id", 1)).Err(), "count": count, "estimate": estimate, "insert": insert, "update": update, "delete": remove, "watch": watch,
+			"find": c.FindOne(f.ctx, store.Doc("_id", 1)).Err(), "count": count, "estimate": estimate, "insert": insert, "update": update, "delete": remove, "watch": watch,
 		} {
 			_, refused := errors.AsType[mongo.ServerError](err)
 			f.require(refused, "%s, the %s of user %d gave %v", when, call, i, err)
 		}
 	}
-	f.wantText(f.admin.Collection("accounts").FindOne(f.ctx, doc()).Err(), placeholderText)
+	f.wantText(f.admin.Collection("accounts").FindOne(f.ctx, store.Doc()).Err(), shape.PlaceholderText)
 }
 
 // wantShelved checks how many documents of accounts a shelf has.
-func (f *fixture) wantShelved(on shelf, documents int64) {
+func (f *fixture) wantShelved(on shape.Shelf, documents int64) {
 	f.Helper()
-	catalog, err := f.side.catalog(f.ctx)
+	catalog, err := f.side.Catalog(f.ctx)
 	f.ok(err)
 	var sum int64
-	for _, c := range on.holding(catalog, "accounts") {
-		count, err := f.admin.Collection(c.Name).CountDocuments(f.ctx, doc())
+	for _, c := range on.Holding(catalog, "accounts") {
+		count, err := f.admin.Collection(c.Name).CountDocuments(f.ctx, store.Doc())
 		f.ok(err)
 		sum += count
 	}
@@ -108,9 +110,9 @@ func abortedCopyAwaitsItsWave(t *testing.T, c *mongotest.Cluster) {
 	entrances = slices.Concat(entrances, f.addUser(f.database.Name, "owner", "dbOwner"))
 	f.keep()
 	f.wantPlaceholder("with the next wave live", entrances...)
-	f.wantText(entrances[0].Collection("recent").FindOne(f.ctx, doc()).Err(), placeholderText)
+	f.wantText(entrances[0].Collection("recent").FindOne(f.ctx, store.Doc()).Err(), shape.PlaceholderText)
 	f.wantRatesWritable(entrances)
-	f.okay(entrances[0].Collection("made_by_an_insert").InsertOne(f.ctx, doc()))
+	f.okay(entrances[0].Collection("made_by_an_insert").InsertOne(f.ctx, store.Doc()))
 	f.moveFence(side.Frozen)
 	f.wantPlaceholder("in the next wave's rollback", entrances...)
 	f.moveFence(side.Live)
@@ -118,10 +120,10 @@ func abortedCopyAwaitsItsWave(t *testing.T, c *mongotest.Cluster) {
 	f.wantPlaceholder("after the next wave", entrances...)
 	f.wantRatesWritable(entrances)
 	f.wantOwnRolesOnly()
-	f.wantShelved(abortedShelf, 1)
+	f.wantShelved(shape.AbortedShelf, 1)
 
 	f.nextWave("third", accountsTable).copying().copied().wantRows()
-	f.wantShelved(abortedShelf, 0)
+	f.wantShelved(shape.AbortedShelf, 0)
 	f.wantAccess("in its own wave", entrances, access.None)
 	f.wantRatesWritable(entrances)
 	f.moveFence(side.Sealed, side.Live)
@@ -201,16 +203,16 @@ func abortedCopyIsClosedWithTheGatewayAsFence(t *testing.T, c *mongotest.Cluster
 func abortGoesOnAfterARename(t *testing.T, c *mongotest.Cluster) {
 	f := withStaleCopy(t, c, false)
 	f.okay(f.side.end(f.ctx, false))
-	catalog, err := f.side.catalog(f.ctx)
+	catalog, err := f.side.Catalog(f.ctx)
 	f.ok(err)
-	f.ok(f.side.moveTo(f.ctx, abortedShelf, catalog["accounts"]))
+	f.ok(f.side.MoveTo(f.ctx, shape.AbortedShelf, catalog["accounts"]))
 	f.ok(f.side.Retire(f.ctx, false))
 	f.wantPlaceholder("after the second try", f.entrances()...)
-	f.wantShelved(abortedShelf, 1)
+	f.wantShelved(shape.AbortedShelf, 1)
 	f.wantOwnRolesOnly()
 
 	f.nextWave("second", f.table).copying()
-	f.require(f.side.moveTo(f.ctx, abortedShelf, catalog["accounts"]) != nil, "a late rename took the next migration's collection")
+	f.require(f.side.MoveTo(f.ctx, shape.AbortedShelf, catalog["accounts"]) != nil, "a late rename took the next migration's collection")
 }
 
 func restoredCopyIsShelved(t *testing.T, c *mongotest.Cluster) {
@@ -236,17 +238,17 @@ func TestLateTidyingLeavesTheNextMigrationAlone(t *testing.T) {
 	f.moveFence(side.Sealed, side.Live)
 	wantKept := func(when string) {
 		f.Helper()
-		catalog, err := f.side.catalog(f.ctx)
+		catalog, err := f.side.Catalog(f.ctx)
 		f.ok(err)
-		title, _ := catalog["accounts"].validator()
+		title, _ := catalog["accounts"].OwnValidator()
 		f.require(title != "" && catalog["accounts"].Options.Images.Enabled, "%s, the live collection has the validator %q, and the options %+v", when, title, catalog["accounts"].Options)
 	}
-	_ = errors.Join(late.setImages(f.ctx, false), late.setValidators(f.ctx, refusesNothing, late.tables),
-		late.shelve(f.ctx, &state{Migration: late.config.Migration}), late.dropPlaceholder(f.ctx, f.table))
+	_ = errors.Join(late.SetImages(f.ctx, false), late.SetValidators(f.ctx, store.RefusesNothing, late.Tables),
+		late.Shelve(f.ctx, &store.State{Migration: late.Config.Migration}), late.DropPlaceholder(f.ctx, f.table))
 	wantKept("after the aborted migration's tidying")
 
 	// Its command may have been on its way.
-	f.run(f.admin, "collMod", "accounts", "changeStreamPreAndPostImages", doc("enabled", false))
+	f.run(f.admin, "collMod", "accounts", "changeStreamPreAndPostImages", store.Doc("enabled", false))
 	f.ok(f.side.UndoLateWork(f.ctx))
 	wantKept("after a late command")
 }
@@ -256,11 +258,11 @@ func TestNoCollectionIsMadeWhileADropOfItsViewMayYetCome(t *testing.T) {
 	f := withStaleCopy(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25, FailPoints: true}), false)
 	f.ok(f.side.Retire(f.ctx, false))
 	failDrop := func(how ...any) {
-		data := append(doc("failCommands", bson.A{"drop"}), doc(how...)...)
-		f.okay(f.cluster.Sets[0].Members[0].Run(f.ctx, doc("configureFailPoint", "failCommand", "mode", doc("times", 1), "data", data)))
+		data := append(store.Doc("failCommands", bson.A{"drop"}), store.Doc(how...)...)
+		f.okay(f.cluster.Sets[0].Members[0].Run(f.ctx, store.Doc("configureFailPoint", "failCommand", "mode", store.Doc("times", 1), "data", data)))
 	}
 	f.nextWave("second", f.table)
-	failDrop("errorCode", codeUnauthorized)
+	failDrop("errorCode", store.CodeUnauthorized)
 	f.wantText(f.side.Prepare(f.ctx), "refuses Tidemark's user")
 	failDrop("closeConnection", true) // A refused drop is over, so it is sent again.
 	f.require(mongo.IsNetworkError(f.side.Prepare(f.ctx)), "the drop was not sent again")

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
@@ -24,16 +25,16 @@ func TestRestartedShardLearnsOfAllCollectionsAtOnce(t *testing.T) {
 	shard.Kill()
 	f.ok(shard.Start(f.ctx))
 	f.ok(retry.Until(f.ctx, func() (bool, error) {
-		_, err := f.side.transact(f.ctx, forMigration, func(ctx context.Context, _ int) (err error) {
+		_, err := f.side.Transact(f.ctx, store.ForMigration, func(ctx context.Context, _ int) (err error) {
 			for i := 0; i < len(tables)-1 && err == nil; i++ {
-				_, err = f.side.db.Collection(tables[i].Name).DeleteOne(ctx, doc("_id", 1))
+				_, err = f.side.DB.Collection(tables[i].Name).DeleteOne(ctx, store.Doc("_id", 1))
 			}
 			return err
 		})
 		return err == nil, err
 	}))
 	f.require(retry.Within(time.Minute, func() bool {
-		state, err := shard.Run(f.ctx, doc("shardingState", 1))
+		state, err := shard.Run(f.ctx, store.Doc("shardingState", 1))
 		return err == nil && !state.Lookup("versions", f.admin.Name()+".t7").IsZero()
 	}), "the shard has not learned of a collection that the transaction left alone")
 }

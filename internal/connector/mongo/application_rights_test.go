@@ -12,6 +12,8 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
+	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
@@ -22,16 +24,16 @@ func TestPlainDriverIsNotRefusedAWriteThatWasApplied(t *testing.T) {
 	t.Parallel()
 	f := soleFixture(t, mongotest.Options{FailPoints: true}).live()
 	// The first try is applied and gets an error that asks for another. The side freezes in between.
-	f.okay(f.cluster.Sets[0].Members[0].Run(f.ctx, doc("configureFailPoint", "failCommand", "mode", doc("times", 1), "data", doc(
-		"failCommands", bson.A{"insert"}, "appName", "payer", "errorLabels", bson.A{"RetryableWriteError"}, "writeConcernError", doc("code", 189, "errmsg", "stepped down")))))
+	f.okay(f.cluster.Sets[0].Members[0].Run(f.ctx, store.Doc("configureFailPoint", "failCommand", "mode", store.Doc("times", 1), "data", store.Doc(
+		"failCommands", bson.A{"insert"}, "appName", "payer", "errorLabels", bson.A{"RetryableWriteError"}, "writeConcernError", store.Doc("code", 189, "errmsg", "stepped down")))))
 	freeze := sync.OnceFunc(func() { f.moveFence(side.Frozen) })
 	payer, err := mongo.Connect(options.Client().ApplyURI(f.database.AppURL).SetAppName("payer").SetMonitor(&event.CommandMonitor{
 		Succeeded: func(context.Context, *event.CommandSucceededEvent) { freeze() },
 	}))
 	f.ok(err)
-	defer discard(f.ctx, payer)
+	defer store.Discard(f.ctx, payer)
 	_, verdict := payer.Database(f.database.Name).Collection("accounts").InsertOne(f.ctx, accountDocument(1))
-	f.ok(f.admin.Collection("accounts").FindOne(f.ctx, doc("_id", 1)).Err())
+	f.ok(f.admin.Collection("accounts").FindOne(f.ctx, store.Doc("_id", 1)).Err())
 	knownbug.Expect(t, "the fence refuses a driver's own retry of a write that was applied", "Unauthorized", verdict)
 }
 
@@ -49,7 +51,7 @@ func TestGatewayAsFenceKeepsToTheApplicationsRights(t *testing.T) {
 	f.run(f.admin, "updateUser", mongotest.AppUser, "roles", bson.A{"read"})
 	verdict := errAcknowledged
 	if err := f.live().execute(f.op(record.Put, 1, account(1, 0, "x"))).Err; err != nil {
-		verdict = ignoringErr(err, side.ErrForbidden)
+		verdict = store.IgnoringErr(err, side.ErrForbidden)
 	}
 	knownbug.Expect(t, "under `fence: gateway` no user's rights bound the gateway", acknowledged, verdict)
 }
@@ -61,8 +63,8 @@ func TestApplicationCannotReadAnAbortedCopy(t *testing.T) {
 	f.config.CopySpent = true
 	for range 2 {
 		f.ok(f.open().Retire(f.ctx, false))
-		f.wantShelved(abortedShelf, 0)
-		f.wantShelved(keptShelf, 0)
+		f.wantShelved(shape.AbortedShelf, 0)
+		f.wantShelved(shape.KeptShelf, 0)
 		f.wantPlaceholder("after the abort", f.entrances()...)
 	}
 }
@@ -70,7 +72,7 @@ func TestApplicationCannotReadAnAbortedCopy(t *testing.T) {
 func TestApplicationCannotDropTheFencesRecord(t *testing.T) {
 	t.Parallel()
 	f := soleFixture(t, mongotest.Options{}).live()
-	f.ok(ignoring(f.entrances()[0].Collection("_tidemark").Drop(f.ctx), codeUnauthorized))
+	f.ok(store.Ignoring(f.entrances()[0].Collection("_tidemark").Drop(f.ctx), store.CodeUnauthorized))
 	_, verdict := f.side.Fence(f.ctx, 0)
 	if verdict != nil {
 		verdict = fmt.Errorf("the record is gone: %w", verdict)
@@ -81,8 +83,8 @@ func TestApplicationCannotDropTheFencesRecord(t *testing.T) {
 func TestEditedAttemptKeepsNoUserOnAClosedSide(t *testing.T) {
 	t.Parallel()
 	f := withAudit(newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25}))).live()
-	f.editState("$inc", doc("attempt", 100))
+	f.editState("$inc", store.Doc("attempt", 100))
 	f.keep()
-	f.editState("$inc", doc("attempt", -100))
+	f.editState("$inc", store.Doc("attempt", -100))
 	f.rolledBack().wantAccess("rolled back", f.entrances(), access.None)
 }

@@ -9,6 +9,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo/readpref"
 
 	"github.com/tidemark/tidemark/internal/base/fanout"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -18,12 +19,12 @@ const arbiterPatience = time.Second
 // arbiterProblems refuses a shard that has an arbiter, since MongoDB commits no transaction that writes there and on another shard.
 // No router tells of arbiters, so this asks the shards. One that is out of reach shows its arbiter by halting that transaction's work.
 func (s *Side) arbiterProblems(ctx context.Context) (problems []side.Problem, err error) {
-	if !s.sharded() {
+	if !s.Sharded() {
 		return nil, nil
 	}
 	shards, err := s.shardHosts(ctx)
 	if err != nil || len(shards) < 2 {
-		return nil, ignoring(err, codeUnauthorized)
+		return nil, store.Ignoring(err, store.CodeUnauthorized)
 	}
 	arbiters := make([][]string, len(shards))
 	fanout.All(len(shards), fanout.NoLimit, func(i int) error {

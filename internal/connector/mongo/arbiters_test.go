@@ -7,6 +7,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
@@ -19,7 +20,7 @@ func (f *fixture) reconfigure(set *mongotest.ReplicaSet, change func(config bson
 		if err != nil {
 			return err
 		}
-		reply, err := primary.Run(f.ctx, doc("replSetGetConfig", 1))
+		reply, err := primary.Run(f.ctx, store.Doc("replSetGetConfig", 1))
 		if err != nil {
 			return err
 		}
@@ -27,7 +28,7 @@ func (f *fixture) reconfigure(set *mongotest.ReplicaSet, change func(config bson
 		f.ok(reply.Lookup("config").Unmarshal(&config))
 		change(config)
 		config["version"] = reply.Lookup("config", "version").AsInt64() + 1
-		_, err = primary.Run(f.ctx, doc("replSetReconfig", config))
+		_, err = primary.Run(f.ctx, store.Doc("replSetReconfig", config))
 		return err
 	}))
 }
@@ -38,7 +39,7 @@ func (f *fixture) makeLastAnArbiter(set *mongotest.ReplicaSet) string {
 	last := len(set.Members) - 1
 	f.reconfigure(set, func(config bson.M) { config["members"] = config["members"].(bson.A)[:last] })
 	f.reconfigure(set, func(config bson.M) {
-		config["members"] = append(config["members"].(bson.A), doc("_id", 9, "host", set.Members[last].Addr, "arbiterOnly", true))
+		config["members"] = append(config["members"].(bson.A), store.Doc("_id", 9, "host", set.Members[last].Addr, "arbiterOnly", true))
 	})
 	return set.Members[last].Addr
 }
@@ -49,7 +50,7 @@ func TestShardWithAnArbiterIsRefusedByName(t *testing.T) {
 	f, unstarted := newFixture(t, c).copying(), newFixture(t, c)
 	f.ok(f.side.Rehearse(f.ctx))
 
-	f.ok(c.Admin.Database("admin").RunCommand(f.ctx, doc("setDefaultRWConcern", 1, "defaultWriteConcern", doc("w", 1))).Err())
+	f.ok(c.Admin.Database("admin").RunCommand(f.ctx, store.Doc("setDefaultRWConcern", 1, "defaultWriteConcern", store.Doc("w", 1))).Err())
 	arbiter := f.makeLastAnArbiter(c.Sets[1])
 
 	f.wantText(f.side.Rehearse(f.ctx), "has the arbiter "+arbiter)

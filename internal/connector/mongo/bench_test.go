@@ -16,6 +16,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -98,7 +99,7 @@ func (f *fixture) benchLoad(n, noteBytes int) func() {
 	}
 	all := f.loadOf(rows...)
 	return func() {
-		f.share(n, min(loadRows, loadBytes/(noteBytes+64)), func(_, from, to int) error {
+		f.share(n, min(store.LoadRows, store.LoadBytes/(noteBytes+64)), func(_, from, to int) error {
 			load := all
 			load.Entries = all.Entries[from:to]
 			_, err := f.side.Load(f.ctx, load)
@@ -189,7 +190,7 @@ func BenchmarkApply(b *testing.B) {
 		b.Run("images", func(b *testing.B) {
 			f := newFixture(b, c)
 			changes := f.benchChanges(b.N)
-			f.ok(f.side.setImages(f.ctx, true))
+			f.ok(f.side.SetImages(f.ctx, true))
 			f.measure(b, func() { f.benchReplay(changes, 1000) })
 		})
 	})
@@ -236,10 +237,10 @@ func BenchmarkLog(b *testing.B) {
 func (f *fixture) benchWrite(ctx context.Context, kind string, from, to int) error {
 	var writes []mongo.WriteModel
 	for id := from; id < to; id++ {
-		if filter := doc("_id", int64(id)); kind == "inc" {
-			writes = append(writes, mongo.NewUpdateOneModel().SetFilter(filter).SetUpdate(doc("$inc", doc("balance", 1))))
+		if filter := store.Doc("_id", int64(id)); kind == "inc" {
+			writes = append(writes, mongo.NewUpdateOneModel().SetFilter(filter).SetUpdate(store.Doc("$inc", store.Doc("balance", 1))))
 		} else {
-			writes = append(writes, mongo.NewReplaceOneModel().SetFilter(filter).SetReplacement(doc("balance", int64(1), "note", noise[id%1000:][:250])))
+			writes = append(writes, mongo.NewReplaceOneModel().SetFilter(filter).SetReplacement(store.Doc("balance", int64(1), "note", noise[id%1000:][:250])))
 		}
 	}
 	_, err := f.admin.Collection(f.table.Collection).BulkWrite(ctx, writes, options.BulkWrite().SetOrdered(false))

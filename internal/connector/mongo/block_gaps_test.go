@@ -7,6 +7,8 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/connector/mongo/fence"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
@@ -15,11 +17,11 @@ func TestIndexBuildPutsNoWriteBlockOff(t *testing.T) {
 	t.Parallel()
 	f := soleFixture(t, mongotest.Options{Shards: 1, FailPoints: true}).live()
 	f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, accountDocument(1)))
-	f.okay(f.cluster.Sets[0].Members[0].Run(f.ctx, doc("configureFailPoint", "hangAfterIndexBuildFirstDrain", "mode", "alwaysOn")))
+	f.okay(f.cluster.Sets[0].Members[0].Run(f.ctx, store.Doc("configureFailPoint", "hangAfterIndexBuildFirstDrain", "mode", "alwaysOn")))
 	besideABuild := func(when string, step func()) {
 		built := make(chan error, 1)
 		go func() {
-			_, err := f.admin.Collection("accounts").Indexes().CreateOne(f.ctx, mongo.IndexModel{Keys: doc("balance", 1)})
+			_, err := f.admin.Collection("accounts").Indexes().CreateOne(f.ctx, mongo.IndexModel{Keys: store.Doc("balance", 1)})
 			built <- err
 		}()
 		f.ok(retry.Until(f.ctx, func() (bool, error) { return f.side.Building(f.ctx, f.table) }))
@@ -40,8 +42,8 @@ func TestIndexBuildPutsNoWriteBlockOff(t *testing.T) {
 // awaitBlock waits for one that is due. A freeze does not, if a busy machine makes the config servers slow.
 func (f *fixture) awaitBlock() {
 	f.ok(retry.Until(f.ctx, func() (bool, error) {
-		v, err := f.side.view(f.ctx)
-		return err == nil && (!v.wantsBlock() || v.Block.ours() && v.Block.Sent == v.Block.Answered), err
+		v, err := f.side.View(f.ctx)
+		return err == nil && (!fence.WantsBlock(&v.State) || v.Block.Ours() && v.Block.Sent == v.Block.Answered), err
 	}))
 }
 
@@ -68,7 +70,7 @@ func TestRefusedCommandDoesNotPassForAChangeOfTheBlock(t *testing.T) {
 	f := soleFixture(t, mongotest.Options{FailPoints: true})
 	server := f.cluster.Sets[0].Members[0]
 	refuse := func(mode string) {
-		f.okay(server.Run(f.ctx, doc("configureFailPoint", "failCommand", "mode", mode, "data", doc("failCommands", bson.A{blockCommand}, "errorCode", 20))))
+		f.okay(server.Run(f.ctx, store.Doc("configureFailPoint", "failCommand", "mode", mode, "data", store.Doc("failCommands", bson.A{fence.BlockCommand}, "errorCode", 20))))
 	}
 	refuse("alwaysOn")
 	f.wantText(f.side.Prepare(f.ctx), "set MongoDB's write block")
@@ -81,7 +83,7 @@ func TestRefusedCommandDoesNotPassForAChangeOfTheBlock(t *testing.T) {
 	f.wantBlocked("live", false)
 
 	// The same code answers both commands beside a block that has a reason, which is not Tidemark's to change.
-	f.okay(server.Run(f.ctx, doc(blockCommand, 1, "global", true, "reason", "DiskUseThresholdExceeded")))
-	f.ok(f.side.fence.sendBlock(f.ctx, true))
-	f.ok(f.side.fence.sendBlock(f.ctx, false))
+	f.okay(server.Run(f.ctx, store.Doc(fence.BlockCommand, 1, "global", true, "reason", "DiskUseThresholdExceeded")))
+	f.ok(f.side.SendBlock(f.ctx, true))
+	f.ok(f.side.SendBlock(f.ctx, false))
 }

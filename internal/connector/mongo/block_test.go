@@ -10,6 +10,8 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/fence"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
@@ -24,7 +26,7 @@ func soleFixture(t *testing.T, o mongotest.Options) *fixture {
 
 func (f *fixture) granted() *fixture {
 	f.ok(f.database.GrantWriteBlock(f.ctx))
-	f.ok(f.side.routers.Refresh(f.ctx))
+	f.ok(f.side.Routers.Refresh(f.ctx))
 	return f
 }
 
@@ -46,16 +48,16 @@ func runAlone(t *testing.T, tests map[string]func(*fixture)) {
 
 func (f *fixture) setBlockByHand(on bool) {
 	f.Helper()
-	f.ok(f.cluster.Admin.Database("admin").RunCommand(f.ctx, doc(blockCommand, 1, "global", on)).Err())
+	f.ok(f.cluster.Admin.Database("admin").RunCommand(f.ctx, store.Doc(fence.BlockCommand, 1, "global", on)).Err())
 }
 
 // wantBlockedTo checks that a user whom the roles let through can neither insert nor delete.
 func (f *fixture) wantBlockedTo(when string, db *mongo.Database) {
 	f.Helper()
 	_, err := db.Collection("accounts").InsertOne(f.ctx, accountDocument(-7))
-	f.require(hasCode(err, codeWritesBlocked), "%s, an insert gave %v", when, err)
-	result, err := db.Collection("accounts").DeleteMany(f.ctx, doc())
-	f.require(hasCode(err, codeWritesBlocked) || err == nil && result.DeletedCount == 0, "%s, a delete gave %v", when, err)
+	f.require(store.HasCode(err, codeWritesBlocked), "%s, an insert gave %v", when, err)
+	result, err := db.Collection("accounts").DeleteMany(f.ctx, store.Doc())
+	f.require(store.HasCode(err, codeWritesBlocked) || err == nil && result.DeletedCount == 0, "%s, a delete gave %v", when, err)
 }
 
 // wantBlocked checks what a user gets who has just been made.
@@ -69,8 +71,8 @@ func (f *fixture) wantBlocked(when string, blocked bool) {
 		return
 	}
 	_, err := db.Collection("accounts").InsertOne(f.ctx, accountDocument(-7))
-	f.require(ignoring(err, codeValidationFailed) == nil, "%s, an insert gave %v", when, err)
-	f.okay(db.Collection("accounts").DeleteOne(f.ctx, doc("_id", -7)))
+	f.require(store.Ignoring(err, codeValidationFailed) == nil, "%s, an insert gave %v", when, err)
+	f.okay(db.Collection("accounts").DeleteOne(f.ctx, store.Doc("_id", -7)))
 }
 
 func TestWriteBlock(t *testing.T) {
@@ -121,13 +123,13 @@ func blockFollowsTheFence(f *fixture) {
 }
 
 func (f *fixture) hasState() bool {
-	v, err := f.side.view(f.ctx)
+	v, err := f.side.View(f.ctx)
 	f.ok(err)
 	return v.Revision > 0
 }
 
 func (f *fixture) blockIsOn() bool {
-	r, err := f.side.fence.readBlock(f.ctx)
+	r, err := f.side.ReadBlock(f.ctx)
 	f.ok(err)
 	return r.On
 }
@@ -172,11 +174,11 @@ func blockSparesNeighbors(f *fixture) {
 
 func lateBlockIsLifted(f *fixture) {
 	f.copying().copied()
-	stale, err := f.side.view(f.ctx)
+	stale, err := f.side.View(f.ctx)
 	f.ok(err)
-	f.ok(f.side.fence.countBlock(f.ctx, &stale.state, 0)) // Its sender is paused here, and then dies just after the command.
+	f.ok(f.side.CountBlock(f.ctx, &stale.State, 0)) // Its sender is paused here, and then dies just after the command.
 	f.moveFence(side.Sealed, side.Live)
-	f.require(f.side.fence.block(f.ctx, &stale.state) != nil && !f.blockIsOn(), "a caller that saw the standby has blocked the live side")
+	f.require(f.side.Block(f.ctx, &stale.State) != nil && !f.blockIsOn(), "a caller that saw the standby has blocked the live side")
 	f.setBlockByHand(true)
 	f.keep()
 	f.wantBlocked("on a live side", false)
@@ -219,7 +221,7 @@ func blockEndsTransactions(f *fixture) {
 			for ctx := mongo.NewSessionContext(f.ctx, session); !stopped.Load() && session.StartTransaction() == nil; {
 				_, err := f.admin.Collection("accounts").InsertMany(ctx, bson.A{accountDocument(10 * n), accountDocument(10*n + 1), accountDocument(10*n + 2)})
 				if err == nil {
-					_, err = f.admin.Collection("accounts").DeleteMany(ctx, doc("_id", doc("$gte", 10*n, "$lt", 10*n+3)))
+					_, err = f.admin.Collection("accounts").DeleteMany(ctx, store.Doc("_id", store.Doc("$gte", 10*n, "$lt", 10*n+3)))
 				}
 				if err != nil || n%2 == 0 || session.CommitTransaction(ctx) != nil {
 					_ = session.AbortTransaction(ctx)
@@ -229,16 +231,16 @@ func blockEndsTransactions(f *fixture) {
 	}
 	for range 3 {
 		// Left alone, the block would wait for the limit on a transaction's life, which outlasts the test.
-		f.okay(f.admin.Collection("accounts").CountDocuments(f.begin(f.admin), doc()))
-		f.ok(persist(f.ctx, func() error { return f.side.fence.sendBlock(f.ctx, true) }))
-		f.ok(f.side.fence.lift(f.ctx, side.Fence{}))
+		f.okay(f.admin.Collection("accounts").CountDocuments(f.begin(f.admin), store.Doc()))
+		f.ok(persist(f.ctx, func() error { return f.side.SendBlock(f.ctx, true) }))
+		f.ok(f.side.Lift(f.ctx, side.Fence{}))
 	}
 }
 
 func blockKeepsAnOwnValidator(f *fixture) {
 	f.copying().copied().ok(f.side.ReadyToSeal(f.ctx))
 	f.moveFence(side.Sealed, side.Live)
-	f.run(f.admin, "collMod", "accounts", "validator", doc("balance", doc("$gte", 0)))
+	f.run(f.admin, "collMod", "accounts", "validator", store.Doc("balance", store.Doc("$gte", 0)))
 	f.rolledBack().keep()
 	f.wantRejected(f.apply(f.put(account(2, -1, "x"))), f.key(2))
 }
@@ -246,8 +248,8 @@ func blockKeepsAnOwnValidator(f *fixture) {
 func TestShardThatIsRestoredWithTheBlockLosesIt(t *testing.T) {
 	t.Parallel()
 	f := soleFixture(t, mongotest.Options{Shards: 1}).live()
-	f.okay(f.cluster.Sets[0].Members[0].Run(f.ctx, doc("bulkWrite", 1, "nsInfo", bson.A{doc("ns", "config."+blockRecords)},
-		"ops", bson.A{doc("insert", 0, "document", doc("_id", "", "blockNewUserShardedDDL", true, "blockUserWrites", true))})))
+	f.okay(f.cluster.Sets[0].Members[0].Run(f.ctx, store.Doc("bulkWrite", 1, "nsInfo", bson.A{store.Doc("ns", "config."+fence.BlockRecords)},
+		"ops", bson.A{store.Doc("insert", 0, "document", store.Doc("_id", "", "blockNewUserShardedDDL", true, "blockUserWrites", true))})))
 	f.wantBlocked("restored", true)
 	f.keep()
 	f.wantBlocked("kept", false)
@@ -257,18 +259,18 @@ func TestBlockIsLiftedPastAShardsPrimaryThatHasFrozen(t *testing.T) {
 	t.Parallel()
 	f := soleFixture(t, mongotest.Options{Shards: 2, Members: 3, Impatient: true}).copying().copied()
 	var home struct{ Primary string }
-	f.ok(f.cluster.Admin.Database("config").Collection("databases").FindOne(f.ctx, doc("_id", f.database.Name)).Decode(&home))
+	f.ok(f.cluster.Admin.Database("config").Collection("databases").FindOne(f.ctx, store.Doc("_id", f.database.Name)).Decode(&home))
 	away := slices.IndexFunc(f.cluster.Sets, func(set *mongotest.ReplicaSet) bool { return set.Name != home.Primary })
 	primary, err := f.cluster.Sets[away].Primary(f.ctx)
 	f.ok(err)
-	st, err := f.side.changeState(f.ctx, func(st *state) error { // as when a rollback has just been given up
+	st, err := f.side.ChangeState(f.ctx, func(st *store.State) error { // as when a rollback has just been given up
 		st.Step = side.Live
 		return nil
 	})
 	f.ok(err)
 	f.ok(primary.Pause())
 	defer func() { f.ok(primary.Resume()) }()
-	f.ok(persist(f.ctx, func() error { return f.side.fence.keepBlock(f.ctx, st) }))
+	f.ok(persist(f.ctx, func() error { return f.side.KeepBlock(f.ctx, st) }))
 	f.require(!f.blockIsOn(), "the live side is still blocked")
 }
 
@@ -276,8 +278,8 @@ func TestBlockIsLiftedPastAShardsPrimaryThatHasFrozen(t *testing.T) {
 func stuckBlockStopsACutover(f *fixture) {
 	f.copying().copied()
 	f.run(f.cluster.Admin.Database("admin"), "revokePrivilegesFromRole", "tidemark_"+f.database.Name,
-		"privileges", bson.A{doc("resource", doc("cluster", true), "actions", bson.A{blockCommand})})
-	f.ok(f.side.routers.Refresh(f.ctx))
+		"privileges", bson.A{store.Doc("resource", store.Doc("cluster", true), "actions", bson.A{fence.BlockCommand})})
+	f.ok(f.side.Routers.Refresh(f.ctx))
 	f.require(f.side.KeepFence(f.ctx) != nil && f.blockIsOn(), "the block went without the right to lift it")
 	f.require(f.side.ReadyToSeal(f.ctx) != nil, "a cutover could begin")
 	f.ok(f.granted().side.ReadyToSeal(f.ctx))

@@ -19,7 +19,7 @@ func TestShardThatLacksItsGuardsHasLostDataAndGetsANewBookmark(t *testing.T) {
 		f.require(err == nil && moved == want, "a move from %d gave %t, %v", from, moved, err)
 	}
 	move(0, 10, true)
-	guards, ofShard := f.side.guards.On(1)
+	guards, ofShard := f.side.Guards.On(1)
 	f.okay(guards.DeleteMany(f.ctx, ofShard))
 	move(10, 20, false)
 	_, err := f.side.Bookmark(f.ctx, 10)
@@ -36,10 +36,10 @@ func TestOplogsOfShardsMustHaveTheVeryMovesThatAreStored(t *testing.T) {
 	f := newFixture(t, mongotest.New(t, mongotest.Options{Shards: 2}), accounts()).live()
 	f.okay(f.side.MoveBookmark(f.ctx, 0, 10))
 	f.okay(f.side.MoveBookmark(f.ctx, 10, 20))
-	f.ok(f.side.requireLastMoves(f.ctx, side.Position{}))
-	marks, err := f.side.bookmarks(f.ctx)
+	f.ok(f.side.RequireLastMoves(f.ctx, side.Position{}))
+	marks, err := f.side.Bookmarks(f.ctx)
 	f.ok(err)
 	other := changestream.CommitOf(marks[0].Moved.T-1, 1<<30)
-	err = f.side.logDatabase().RequireWrites(f.ctx, guard.MovedField, map[string]uint64{marks[0].ID: other})
+	err = f.side.LogDatabase().RequireWrites(f.ctx, guard.MovedField, map[string]uint64{marks[0].ID: other})
 	f.require(errors.Is(err, changelog.ErrWriteMissing), "for a move that was never made, got %v", err)
 }

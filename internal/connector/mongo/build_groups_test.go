@@ -7,6 +7,8 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -16,7 +18,7 @@ func manyRowsAreIndexedBySeveralBuilds(t *testing.T, c *mongotest.Cluster) {
 	table := accounts()
 	table.Indexes = []record.Index{{Name: "a", Columns: []int{1}}, {Name: "b", Columns: []int{2}}, {Name: "c", Columns: []int{1, 2}}, {Name: "d", Columns: []int{2, 1}}}
 	f := newFixture(t, c, table).copying()
-	rows := make([]record.Row, manyDocuments)
+	rows := make([]record.Row, shape.ManyDocuments)
 	for i := range rows {
 		rows[i] = account(int64(i), 0, fmt.Sprint(i))
 	}
@@ -24,7 +26,7 @@ func manyRowsAreIndexedBySeveralBuilds(t *testing.T, c *mongotest.Cluster) {
 	f.moveGates(side.GateClosed)
 	hang := func(mode string) {
 		for _, set := range c.Sets {
-			f.okay(set.Members[0].Run(t.Context(), doc("configureFailPoint", "hangAfterStartingIndexBuildUnlocked", "mode", mode)))
+			f.okay(set.Members[0].Run(t.Context(), store.Doc("configureFailPoint", "hangAfterStartingIndexBuildUnlocked", "mode", mode)))
 		}
 	}
 	hang("alwaysOn")
@@ -35,8 +37,8 @@ func manyRowsAreIndexedBySeveralBuilds(t *testing.T, c *mongotest.Cluster) {
 	}()
 	var builds map[string]bool
 	f.ok(retry.Until(f.ctx, func() (bool, error) {
-		found, err := f.admin.RunCommandCursor(f.ctx, doc("listIndexes", f.table.Collection, "includeBuildUUIDs", true))
-		listed, err := all[struct {
+		found, err := f.admin.RunCommandCursor(f.ctx, store.Doc("listIndexes", f.table.Collection, "includeBuildUUIDs", true))
+		listed, err := store.All[struct {
 			Build bson.Binary `bson:"buildUUID"`
 		}](f.ctx, found, err)
 		builds = map[string]bool{}
@@ -46,7 +48,7 @@ func manyRowsAreIndexedBySeveralBuilds(t *testing.T, c *mongotest.Cluster) {
 		delete(builds, "") // _id's and the shard key's
 		return len(listed) == 2+len(table.Indexes), err
 	}))
-	f.require(len(builds) == buildsAtOnce, "%d builds run at once", len(builds))
+	f.require(len(builds) == shape.BuildsAtOnce, "%d builds run at once", len(builds))
 	hang("off")
 	f.ok(<-cleaned)
 	building, err := f.side.Building(f.ctx, f.table)

@@ -11,6 +11,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -45,14 +46,14 @@ func oversizedRowsAreNamed(t *testing.T, c *mongotest.Cluster) {
 func foreignIDsAreFound(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c).copying().copied()
 	ids := bson.A{
-		bson.MinKey{}, nil, 1.5, "text", doc("b", 1, "a", 2), doc("a", 2, "b", 1), bson.Binary{Data: []byte{1}},
+		bson.MinKey{}, nil, 1.5, "text", store.Doc("b", 1, "a", 2), store.Doc("a", 2, "b", 1), bson.Binary{Data: []byte{1}},
 		bson.NewObjectID(), true, bson.DateTime(5), bson.Timestamp{T: 1, I: 1}, bson.MaxKey{},
 	}
 	start := f.head()
 	for _, id := range ids {
-		f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, doc("_id", id)))
+		f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, store.Doc("_id", id)))
 	}
-	f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, doc("_id", int64(7), documents.MarkField, true)))
+	f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, store.Doc("_id", int64(7), documents.MarkField, true)))
 	f.ok(f.apply(f.put(account(1, 1, "x"))))
 	ranges, err := f.side.Split(f.ctx, f.table, side.Range{}, 5)
 	f.require(err == nil && len(ranges) == 5, "Split gave %d ranges and error %v", len(ranges), err)
@@ -121,7 +122,7 @@ func shardKeyWithinID(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c)
 	var problems []side.Problem
 	f.config.Tables, problems = mapping.Apply([]*record.Table{table}, mapping.Rules{"accounts": {ShardKey: []string{"id"}}})
-	f.ok(refusal(problems))
+	f.ok(store.Refusal(problems))
 	f.table, f.side = f.config.Tables[0], f.open()
 	var rows []record.Row
 	for n := range int64(40) {
@@ -131,8 +132,8 @@ func shardKeyWithinID(t *testing.T, c *mongotest.Cluster) {
 	discarded, err := f.side.Load(f.ctx, f.loadOf(rows...))
 	f.require(err == nil && discarded == 2, "Load discarded %d rows, with error %v", discarded, err)
 	f.copied().wantRows(rows[:39]...)
-	found, err := f.admin.Collection("accounts").Aggregate(f.ctx, bson.A{doc("$collStats", doc("count", doc())), doc("$match", doc("count", doc("$gt", 0)))})
-	shards, err := all[bson.Raw](f.ctx, found, err)
+	found, err := f.admin.Collection("accounts").Aggregate(f.ctx, bson.A{store.Doc("$collStats", store.Doc("count", store.Doc())), store.Doc("$match", store.Doc("count", store.Doc("$gt", 0)))})
+	shards, err := store.All[bson.Raw](f.ctx, found, err)
 	f.require(err == nil && len(shards) == len(c.Sets), "the rows are on %d of %d shards (%v)", len(shards), len(c.Sets), err)
 }
 
@@ -185,21 +186,21 @@ func (f *fixture) wantLoggedOver(first record.Row, changes []side.Change, rows .
 func logGivesOwnImages(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c).live()
 	accounts, start := f.entrances()[0].Collection("accounts"), f.head()
-	add := func() { f.okay(accounts.UpdateByID(f.ctx, 1, doc("$inc", doc("balance", 1)))) }
+	add := func() { f.okay(accounts.UpdateByID(f.ctx, 1, store.Doc("$inc", store.Doc("balance", 1)))) }
 	f.okay(accounts.InsertOne(f.ctx, accountDocument(1)))
 	add()
 	add()
-	f.okay(accounts.DeleteOne(f.ctx, doc("_id", 1)))
+	f.okay(accounts.DeleteOne(f.ctx, store.Doc("_id", 1)))
 	f.wantLogged(f.changesSince(start), account(1, 0, "x"), account(1, 1, "x"), account(1, 2, "x"), nil)
 
-	f.ok(f.side.setImages(f.ctx, false))
+	f.ok(f.side.SetImages(f.ctx, false))
 	again := f.head()
 	f.okay(accounts.InsertOne(f.ctx, accountDocument(1)))
 	add()
 	f.wantLogged(f.changesSince(again), account(1, 0, "x"), account(1, 1, "x"))
-	f.okay(accounts.UpdateByID(f.ctx, 1, doc("$set", doc("other", 1))))
-	f.okay(accounts.UpdateByID(f.ctx, 1, doc("$unset", doc("other", 1))))
-	if f.side.sharded() { // where Tidemark does without the server's images
+	f.okay(accounts.UpdateByID(f.ctx, 1, store.Doc("$set", store.Doc("other", 1))))
+	f.okay(accounts.UpdateByID(f.ctx, 1, store.Doc("$unset", store.Doc("other", 1))))
+	if f.side.Sharded() { // where Tidemark does without the server's images
 		f.wantLogged(f.changesSince(again), account(1, 0, "x"), account(1, 1, "x"), nil, account(1, 1, "x"))
 	} else {
 		_, err := f.readLog(start, f.head())
@@ -218,7 +219,7 @@ func logJoinsOversizedEvent(t *testing.T, c *mongotest.Cluster) {
 	start := f.head()
 	var rows []record.Row
 	for _, note := range []string{strings.Repeat("a", 9<<20), strings.Repeat("b", 9<<20), strings.Repeat("c", 16<<20-100), "small"} {
-		f.okay(accounts.UpdateByID(f.ctx, 1, doc("$set", doc("note", note))))
+		f.okay(accounts.UpdateByID(f.ctx, 1, store.Doc("$set", store.Doc("note", note))))
 		rows = append(rows, account(1, 0, note))
 	}
 	f.wantLoggedOver(account(1, 0, "x"), f.changesSince(start), rows...)
@@ -229,7 +230,7 @@ func logShowsTampering(t *testing.T, c *mongotest.Cluster) {
 	start := f.head()
 	f.ok(f.apply(f.put(account(1, 0, "x"))))
 	f.okay(f.admin.Collection("other").InsertOne(f.ctx, accountDocument(2)))
-	f.okay(f.side.db.Collection("accounts").UpdateByID(f.ctx, 1, doc("$inc", doc("balance", 5))))
+	f.okay(f.side.DB.Collection("accounts").UpdateByID(f.ctx, 1, store.Doc("$inc", store.Doc("balance", 5))))
 	f.wantLoggedOver(account(1, 0, "x"), f.changesSince(start), account(1, 5, "x"))
 }
 
@@ -237,7 +238,7 @@ func logReportsRename(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c).live()
 	start := f.head()
 	for _, names := range [][2]string{{".accounts", ".aside"}, {".aside", ".further"}, {".further", ".accounts"}} {
-		f.okay(durably(f.ctx, c.Admin.Database("admin"), doc("renameCollection", f.database.Name+names[0], "to", f.database.Name+names[1])))
+		f.okay(store.Durably(f.ctx, c.Admin.Database("admin"), store.Doc("renameCollection", f.database.Name+names[0], "to", f.database.Name+names[1])))
 	}
 	changes := f.changesSince(start)
 	f.require(len(changes) == 2 && changes[0].Kind == side.Truncate && changes[1].Kind == side.Truncate, "got changes %v, want two truncates", changes)
@@ -254,7 +255,7 @@ func logReadsBacklog(t *testing.T, c *mongotest.Cluster) {
 	}
 	f.okay(accounts.BulkWrite(f.ctx, inserts, options.BulkWrite().SetOrdered(false)))
 	for range rounds {
-		f.okay(accounts.UpdateMany(f.ctx, doc(), doc("$inc", doc("balance", 1))))
+		f.okay(accounts.UpdateMany(f.ctx, store.Doc(), store.Doc("$inc", store.Doc("balance", 1))))
 	}
 	changes, versions := f.changesSince(start), map[string]int64{}
 	f.require(len(changes) == rows*(rounds+1), "got %d changes, want %d", len(changes), rows*(rounds+1))

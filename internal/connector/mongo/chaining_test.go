@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
@@ -22,7 +23,7 @@ func TestWritesGoOnBesideASilentSecondaryThatAnotherCopies(t *testing.T) {
 	write := func(limit time.Duration) error {
 		ctx, cancel := context.WithTimeout(ctx, limit)
 		defer cancel()
-		_, err := durably(ctx, c.Admin.Database("alone"), doc("insert", "rows", "documents", []any{doc()}))
+		_, err := store.Durably(ctx, c.Admin.Database("alone"), store.Doc("insert", "rows", "documents", []any{store.Doc()}))
 		return err
 	}
 	primary, err := c.Sets[0].Primary(ctx)
@@ -30,11 +31,11 @@ func TestWritesGoOnBesideASilentSecondaryThatAnotherCopies(t *testing.T) {
 	others := slices.DeleteFunc(slices.Clone(c.Sets[0].Members), func(p *mongotest.Process) bool { return p == primary })
 	chained := func() (bool, error) {
 		_ = write(5 * time.Second) // A member takes another source only while there is something to copy.
-		status, _ := others[1].Run(ctx, doc("replSetGetStatus", 1))
+		status, _ := others[1].Run(ctx, store.Doc("replSetGetStatus", 1))
 		if source, _ := status.Lookup("syncSourceHost").StringValueOK(); source == others[0].Addr {
 			return true, nil
 		}
-		_, err := others[1].Run(ctx, doc("replSetSyncFrom", others[0].Addr))
+		_, err := others[1].Run(ctx, store.Doc("replSetSyncFrom", others[0].Addr))
 		return false, err
 	}
 	var verdict error

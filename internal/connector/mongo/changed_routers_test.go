@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -18,7 +19,7 @@ import (
 // awaitRouters returns once each has reported to the config servers.
 func (f *fixture) awaitRouters() {
 	f.ok(retry.Until(f.ctx, func() (bool, error) {
-		known, err := f.cluster.Admin.Database("config").Collection("mongos").CountDocuments(f.ctx, doc())
+		known, err := f.cluster.Admin.Database("config").Collection("mongos").CountDocuments(f.ctx, store.Doc())
 		return int(known) == len(f.cluster.Routers), err
 	}))
 }
@@ -30,11 +31,11 @@ func TestRollbackGoesOnWithoutARouterThatIsDownForGood(t *testing.T) {
 	f.awaitRouters()
 	c.Routers[0].Kill()
 	f.ok(persist(f.ctx, func() error { return f.side.Ping(f.ctx) }))
-	problems, err := f.side.routers.Problems(f.ctx)
+	problems, err := f.side.Routers.Problems(f.ctx)
 	f.require(err == nil && len(problems) == 1, "just after a router has stopped, the problems are %v (%v)", problems, err)
 
 	f.ok(persist(f.ctx, func() error { // A minute passes.
-		_, err := c.Admin.Database("config").Collection("mongos").UpdateMany(f.ctx, doc(), doc("$set", doc("ping", time.Now().Add(-2*time.Minute))))
+		_, err := c.Admin.Database("config").Collection("mongos").UpdateMany(f.ctx, store.Doc(), store.Doc("$set", store.Doc("ping", time.Now().Add(-2*time.Minute))))
 		return err
 	}))
 	f.ok(f.side.Rehearse(f.ctx))
@@ -69,7 +70,7 @@ func TestSwitchGoesOnBesideARouterThatWasAdded(t *testing.T) {
 	names := &routerNames{cluster: c}
 	reopen := func() {
 		f.side = f.open()
-		f.side.added.Dialer = names
+		f.side.Added.Dialer = names
 	}
 	reopen()
 	names.unknown.Store(true)
@@ -89,7 +90,7 @@ func TestSwitchGoesOnBesideARouterThatWasAdded(t *testing.T) {
 	f.moveFence(side.Sealed, side.Live)
 	f.keep()
 	f.ok(persist(f.ctx, func() error {
-		_, err := entrances[1].Collection("accounts").CountDocuments(f.ctx, doc())
+		_, err := entrances[1].Collection("accounts").CountDocuments(f.ctx, store.Doc())
 		return err
 	}))
 }

@@ -3,6 +3,7 @@ package mongo
 import (
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
@@ -21,6 +22,6 @@ func TestIdleConnectionStaysFencedWithoutTheConfigServers(t *testing.T) {
 	f.ok(c.Config.Members[0].Pause())
 	for _, db := range entrances {
 		_, err := db.Collection("accounts").InsertOne(f.ctx, accountDocument(9))
-		f.require(hasCode(err, codeUnauthorized), "a write to the closed side gave %v", err)
+		f.require(store.HasCode(err, store.CodeUnauthorized), "a write to the closed side gave %v", err)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 	"go.mongodb.org/mongo-driver/v2/mongo/writeconcern"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -29,14 +30,14 @@ func TestNoRefusalRestsOnAWriteThatAMajorityLacks(t *testing.T) {
 			}
 		}
 	}
-	onSecondaries(doc("fsync", 1, "lock", true))
+	onSecondaries(store.Doc("fsync", 1, "lock", true))
 	alone := f.admin.Collection("accounts", options.Collection().SetWriteConcern(writeconcern.W1()))
-	f.okay(alone.UpdateByID(f.ctx, 1, doc("$set", doc("note", "taken"))))
+	f.okay(alone.UpdateByID(f.ctx, 1, store.Doc("$set", store.Doc("note", "taken"))))
 	ctx, cancel := context.WithTimeout(f.ctx, 2*time.Second)
 	defer cancel()
 	rival := f.op(record.Insert, 2, account(2, 0, "taken"))
 	err = f.side.Execute(ctx, f.attempt, []side.Txn{{rival}})[0].Err
-	onSecondaries(doc("fsyncUnlock", 1))
+	onSecondaries(store.Doc("fsyncUnlock", 1))
 	f.require(errors.Is(err, side.ErrUnavailable), "a value that a failover would free gave %v", err)
 	err = f.execute(rival).Err
 	f.require(errors.Is(err, side.ErrInvalid), "a value that a majority has gave %v", err)

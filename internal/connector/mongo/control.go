@@ -8,6 +8,8 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
+	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -20,10 +22,10 @@ const noMigration = "-"
 
 // createState stores this migration's state, unless there is one.
 func (s *Side) createState(ctx context.Context) error {
-	if _, err := durably(ctx, s.db, doc("create", s.control.Name())); ignoring(err, codeNamespaceExists) != nil {
+	if _, err := store.Durably(ctx, s.DB, store.Doc("create", s.Control.Name())); store.Ignoring(err, store.CodeNamespaceExists) != nil {
 		return err
 	}
-	id, err := call.UUID(ctx, s.control)
+	id, err := call.UUID(ctx, s.Control)
 	if err != nil || id == nil {
 		return err
 	}
@@ -34,7 +36,7 @@ func (s *Side) createState(ctx context.Context) error {
 	if err := s.readyToBegin(ctx, id); err != nil {
 		return err
 	}
-	var first state
+	var first store.State
 	if err := s.begin(&first); err != nil {
 		return err
 	}
@@ -43,7 +45,7 @@ func (s *Side) createState(ctx context.Context) error {
 
 // readyToSucceed is readyToBegin beside the state of an earlier migration.
 func (s *Side) readyToSucceed(ctx context.Context) error {
-	id, err := call.UUID(ctx, s.control)
+	id, err := call.UUID(ctx, s.Control)
 	if err != nil || id == nil {
 		return err
 	}
@@ -52,75 +54,75 @@ func (s *Side) readyToSucceed(ctx context.Context) error {
 
 // readyToBegin comes just before the state names this migration. From then on the gateway needs a ticket, for an earlier wave's tables too.
 func (s *Side) readyToBegin(ctx context.Context, collection *bson.Binary) error {
-	if s.config.Confirm != nil {
-		if err := s.config.Confirm(ctx); err != nil {
+	if s.Config.Confirm != nil {
+		if err := s.Config.Confirm(ctx); err != nil {
 			return err
 		}
 	}
-	return s.insertMissing(ctx, collection, s.guards.HomeTickets())
+	return s.insertMissing(ctx, collection, s.Guards.HomeTickets())
 }
 
 // shutOut keeps a Prepare that is still on its way from recording the migration.
 // It leaves no trace in a database that no Prepare has reached.
 func (s *Side) shutOut(ctx context.Context) error {
-	v, err := s.view(ctx)
+	v, err := s.View(ctx)
 	if err != nil {
 		return err
 	}
 	if v.Revision == 0 {
-		id, err := call.UUID(ctx, s.control)
+		id, err := call.UUID(ctx, s.Control)
 		if err != nil || id == nil {
 			return err
 		}
-		if err := s.insertState(ctx, id, state{Migration: noMigration, Step: side.Live, Ended: true}); err != nil {
+		if err := s.insertState(ctx, id, store.State{Migration: noMigration, Step: side.Live, Ended: true}); err != nil {
 			return err
 		}
 	}
-	_, err = s.changeState(ctx, func(st *state) error {
-		if !st.Ended || st.Migration == s.config.Migration || slices.Contains(st.Past, s.config.Migration) {
-			return errOtherMigration
+	_, err = s.ChangeState(ctx, func(st *store.State) error {
+		if !st.Ended || st.Migration == s.Config.Migration || slices.Contains(st.Past, s.Config.Migration) {
+			return store.ErrOtherMigration
 		}
-		st.Past = append(st.Past, s.config.Migration)
+		st.Past = append(st.Past, s.Config.Migration)
 		return nil
 	})
-	return ignoringErr(err, errOtherMigration)
+	return store.IgnoringErr(err, store.ErrOtherMigration)
 }
 
-func (s *Side) insertState(ctx context.Context, collection *bson.Binary, st state) error {
+func (s *Side) insertState(ctx context.Context, collection *bson.Binary, st store.State) error {
 	first := struct {
-		ID    string `bson:"_id"`
-		State state  `bson:",inline"`
-	}{ID: stateID, State: st}
-	first.State.Format, first.State.Revision = formatVersion, 1+rand.Int64N(1<<62)
+		ID    string      `bson:"_id"`
+		State store.State `bson:",inline"`
+	}{ID: store.StateID, State: st}
+	first.State.Format, first.State.Revision = store.FormatVersion, 1+rand.Int64N(1<<62)
 	return s.insertMissing(ctx, collection, bson.A{first})
 }
 
 func (s *Side) insertMissing(ctx context.Context, collection *bson.Binary, documents any) error {
-	_, err := durably(ctx, s.db, doc("insert", s.control.Name(), "documents", documents, "ordered", false, "collectionUUID", collection))
-	return ignoring(err, codeDuplicateKey)
+	_, err := store.Durably(ctx, s.DB, store.Doc("insert", s.Control.Name(), "documents", documents, "ordered", false, "collectionUUID", collection))
+	return store.Ignoring(err, store.CodeDuplicateKey)
 }
 
 // dropState drops the control collection of a released side, if there are rows to take its place.
 func (s *Side) dropState(ctx context.Context) error {
-	id, err := call.UUID(ctx, s.control)
+	id, err := call.UUID(ctx, s.Control)
 	if err != nil || id == nil {
 		return err
 	}
 	if holdsRows, err := s.holdsRows(ctx); err != nil || !holdsRows {
 		return err
 	}
-	if v, err := s.view(ctx); err != nil || v.Migration != s.config.Migration || v.Block.ours() { // A block may yet come late.
+	if v, err := s.View(ctx); err != nil || v.Migration != s.Config.Migration || v.Block.Ours() { // A block may yet come late.
 		return err
 	}
-	return s.unblocked(ctx, abandonedAfter, func() error {
-		_, err := durably(ctx, s.db, doc("drop", s.control.Name(), "collectionUUID", id))
-		return ignoring(err, codeOtherCollection)
+	return s.Unblocked(ctx, store.AbandonedAfter, func() error {
+		_, err := store.Durably(ctx, s.DB, store.Doc("drop", s.Control.Name(), "collectionUUID", id))
+		return store.Ignoring(err, store.CodeOtherCollection)
 	})
 }
 
 func (s *Side) holdsRows(ctx context.Context) (bool, error) {
-	for _, c := range s.tables {
-		if holdsRows, err := c.holdsRows(ctx); err != nil || holdsRows {
+	for _, c := range s.Tables {
+		if holdsRows, err := shape.HoldsRows(ctx, c); err != nil || holdsRows {
 			return holdsRows, err
 		}
 	}

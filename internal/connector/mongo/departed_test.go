@@ -21,7 +21,7 @@ func TestTableThatIsJoiningIsNotTakenForOneThatHasLeft(t *testing.T) {
 	}
 	listedWhenReady := func() bool {
 		f.ok(f.side.ReadyToSeal(f.ctx))
-		seen, err := f.side.readView(f.ctx)
+		seen, err := f.side.ReadView(f.ctx)
 		f.ok(err)
 		return slices.Contains(seen.Collections, "rates")
 	}

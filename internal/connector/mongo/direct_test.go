@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -19,7 +20,7 @@ func TestURLOfOneMemberFollowsThePrimary(t *testing.T) {
 	f.ok(err)
 	f.config.URL = f.database.URLThrough(mongotest.Migrator, first) + "?directConnection=true"
 	f.side = f.open()
-	f.okay(first.Run(f.ctx, doc("replSetStepDown", 300, "secondaryCatchUpPeriodSecs", 30)))
+	f.okay(first.Run(f.ctx, store.Doc("replSetStepDown", 300, "secondaryCatchUpPeriodSecs", 30)))
 	ctx, cancel := context.WithTimeout(f.ctx, time.Minute)
 	defer cancel()
 	f.ok(persist(ctx, func() error { return f.side.Rehearse(ctx) }))
@@ -47,7 +48,7 @@ func TestURLOfAProxyIsKeptToWhereNoMemberIsReachedByName(t *testing.T) {
 	f.ok(err)
 	proxy := new(proxyOnly)
 	proxy.member.Store(first)
-	client, _, err := connect(f.ctx, "mongodb://proxy:1/ledger?directConnection=true", proxy)
+	client, _, err := store.Connect(f.ctx, "mongodb://proxy:1/ledger?directConnection=true", proxy)
 	f.ok(err)
 	defer func() { _ = client.Disconnect(f.ctx) }()
 	// The proxy passes to another member before that one is elected.
@@ -57,7 +58,7 @@ func TestURLOfAProxyIsKeptToWhereNoMemberIsReachedByName(t *testing.T) {
 		}
 	}
 	f.ok(persist(f.ctx, func() error { // It refuses until it has become a secondary.
-		_, err := proxy.member.Load().Run(f.ctx, doc("replSetFreeze", 300))
+		_, err := proxy.member.Load().Run(f.ctx, store.Doc("replSetFreeze", 300))
 		return err
 	}))
 	first.Kill()

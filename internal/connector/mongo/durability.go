@@ -7,6 +7,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -22,12 +23,12 @@ func (s *Side) durabilityProblems(ctx context.Context) ([]side.Problem, error) {
 	if err != nil || len(problems) == 0 {
 		return nil, err
 	}
-	v, err := s.view(ctx)
+	v, err := s.View(ctx)
 	if err != nil {
 		return nil, err
 	}
 	for i := range problems {
-		problems[i].Warning = v.knows(s.config.Migration) == nil && v.Step != side.Standby
+		problems[i].Warning = v.Knows(s.Config.Migration) == nil && v.Step != side.Standby
 	}
 	return problems, nil
 }
@@ -36,7 +37,7 @@ func (s *Side) weakDefaultConcern(ctx context.Context) ([]side.Problem, error) {
 	var reply struct {
 		Concern bson.Raw `bson:"defaultWriteConcern"`
 	}
-	if err := s.admin.RunCommand(ctx, doc("getDefaultRWConcern", 1)).Decode(&reply); hasCode(err, codeUnauthorized, codeRefusedByService) {
+	if err := s.Admin.RunCommand(ctx, store.Doc("getDefaultRWConcern", 1)).Decode(&reply); store.HasCode(err, store.CodeUnauthorized, codeRefusedByService) {
 		return s.arbitersMayWeakenDefault(ctx)
 	} else if err != nil {
 		return nil, err
@@ -64,19 +65,19 @@ func (s *Side) weakDefaultConcern(ctx context.Context) ([]side.Problem, error) {
 // safeCount returns how many members always include a majority of the voters, in each replica set.
 // Where Tidemark cannot read a set's configuration, it counts the members that it can see.
 func (s *Side) safeCount(ctx context.Context) (needed int, err error) {
-	if s.sharded() {
-		found, err := s.client.Database("config").Collection("shards").Find(ctx, doc())
-		shards, err := all[struct{ Host string }](ctx, found, err)
+	if s.Sharded() {
+		found, err := s.Client.Database("config").Collection("shards").Find(ctx, store.Doc())
+		shards, err := store.All[struct{ Host string }](ctx, found, err)
 		for _, shard := range shards {
 			needed = max(needed, len(strings.Split(shard.Host, ","))/2+1)
 		}
-		return needed, ignoring(err, codeUnauthorized)
+		return needed, store.Ignoring(err, store.CodeUnauthorized)
 	}
 	var set struct {
 		Config struct{ Members []struct{ Votes int } }
 	}
-	if err = s.admin.RunCommand(ctx, doc("replSetGetConfig", 1)).Decode(&set); hasCode(err, codeUnauthorized, codeRefusedByService) {
-		return (len(s.server.Hosts)+len(s.server.Passives)+len(s.server.Arbiters))/2 + 1, nil
+	if err = s.Admin.RunCommand(ctx, store.Doc("replSetGetConfig", 1)).Decode(&set); store.HasCode(err, store.CodeUnauthorized, codeRefusedByService) {
+		return (len(s.Hello.Hosts)+len(s.Hello.Passives)+len(s.Hello.Arbiters))/2 + 1, nil
 	}
 	voters := 0
 	for _, member := range set.Config.Members {
@@ -87,8 +88,8 @@ func (s *Side) safeCount(ctx context.Context) (needed int, err error) {
 
 // arbitersMayWeakenDefault is for a user who may not read the default. Unless that has been set, it is w: 1 where a majority needs every member that holds data.
 func (s *Side) arbitersMayWeakenDefault(ctx context.Context) ([]side.Problem, error) {
-	var set hello
-	err := s.admin.RunCommand(ctx, doc("hello", 1)).Decode(&set)
+	var set store.Hello
+	err := s.Admin.RunCommand(ctx, store.Doc("hello", 1)).Decode(&set)
 	if holders := len(set.Hosts) + len(set.Passives); err != nil || len(set.Arbiters) == 0 || holders > (holders+len(set.Arbiters))/2+1 {
 		return nil, err
 	}
@@ -99,12 +100,12 @@ func (s *Side) arbitersMayWeakenDefault(ctx context.Context) ([]side.Problem, er
 }
 
 func (s *Side) unjournaledMajority(ctx context.Context) ([]side.Problem, error) {
-	if s.sharded() {
+	if s.Sharded() {
 		return nil, nil
 	}
-	reply, err := s.admin.RunCommand(ctx, doc("replSetGetConfig", 1)).Raw()
+	reply, err := s.Admin.RunCommand(ctx, store.Doc("replSetGetConfig", 1)).Raw()
 	if journaled, set := reply.Lookup("config", "writeConcernMajorityJournalDefault").BooleanOK(); journaled || !set {
-		return nil, ignoring(err, codeUnauthorized, codeRefusedByService)
+		return nil, store.Ignoring(err, store.CodeUnauthorized, codeRefusedByService)
 	}
 	return []side.Problem{{
 		Text: "the replica set has writeConcernMajorityJournalDefault: false, so a crash would undo writes that it has acknowledged to drivers",

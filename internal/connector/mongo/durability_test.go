@@ -5,6 +5,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -12,7 +13,7 @@ import (
 
 func (f *fixture) setDefaultConcern(concern bson.D) {
 	f.Helper()
-	f.ok(f.cluster.Admin.Database("admin").RunCommand(f.ctx, doc("setDefaultRWConcern", 1, "defaultWriteConcern", concern)).Err())
+	f.ok(f.cluster.Admin.Database("admin").RunCommand(f.ctx, store.Doc("setDefaultRWConcern", 1, "defaultWriteConcern", concern)).Err())
 }
 
 func (f *fixture) journalMajorities(on bool) {
@@ -40,10 +41,10 @@ func TestWritesOutlastAKillWhereAMajorityIsNotJournaledByDefault(t *testing.T) {
 	f.wantRows(rows...)
 
 	for id := range 3 {
-		f.okay(durably(f.ctx, f.side.db, doc("insert", "notes", "documents", bson.A{doc("_id", id)})))
+		f.okay(store.Durably(f.ctx, f.side.DB, store.Doc("insert", "notes", "documents", bson.A{store.Doc("_id", id)})))
 	}
 	crash()
-	notes, err := f.side.db.Collection("notes").CountDocuments(f.ctx, doc())
+	notes, err := f.side.DB.Collection("notes").CountDocuments(f.ctx, store.Doc())
 	f.require(err == nil && notes == 3, "%d of 3 commands outlasted the kill: %v", notes, err)
 }
 
@@ -52,14 +53,14 @@ func TestDefaultsThatLoseADriversWritesBlockAStartAndACutoverButNoRollback(t *te
 	c := mongotest.New(t, mongotest.Options{})
 	unstarted, standby, live := newFixture(t, c), newFixture(t, c).copying().copied(), newFixture(t, c).live()
 	for cause, set := range map[string]func(){
-		"default write concern is w: 1":      func() { live.setDefaultConcern(doc("w", 1)) },
+		"default write concern is w: 1":      func() { live.setDefaultConcern(store.Doc("w", 1)) },
 		"writeConcernMajorityJournalDefault": func() { live.journalMajorities(false) },
 	} {
 		set()
 		unstarted.wantRefused(func(*side.Config) {}, cause)
 		standby.wantText(standby.side.Rehearse(standby.ctx), cause)
 		live.ok(live.side.Rehearse(live.ctx))
-		live.setDefaultConcern(doc("w", "majority"))
+		live.setDefaultConcern(store.Doc("w", "majority"))
 		live.journalMajorities(true)
 		standby.ok(standby.side.Rehearse(standby.ctx))
 	}
@@ -70,12 +71,12 @@ func TestSetWithAnArbiterHasToShowThatItsDefaultIsAMajority(t *testing.T) {
 	c := mongotest.New(t, mongotest.Options{Members: 3, CacheGiB: 0.25})
 	f := newFixture(t, c).copying().copied()
 	mayRead := func(verb string) {
-		f.ok(c.Admin.Database("admin").RunCommand(f.ctx, doc(verb, "tidemark_"+f.database.Name,
-			"privileges", bson.A{doc("resource", doc("cluster", true), "actions", bson.A{"getDefaultRWConcern"})})).Err())
+		f.ok(c.Admin.Database("admin").RunCommand(f.ctx, store.Doc(verb, "tidemark_"+f.database.Name,
+			"privileges", bson.A{store.Doc("resource", store.Doc("cluster", true), "actions", bson.A{"getDefaultRWConcern"})})).Err())
 	}
 	mayRead("revokePrivilegesFromRole")
 	f.ok(f.side.Rehearse(f.ctx))
-	f.setDefaultConcern(doc("w", "majority"))
+	f.setDefaultConcern(store.Doc("w", "majority"))
 	arbiter := f.makeLastAnArbiter(c.Sets[0])
 	f.wantText(f.side.Rehearse(f.ctx), "has the arbiter "+arbiter, "getDefaultRWConcern")
 	mayRead("grantPrivilegesToRole")

@@ -6,6 +6,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
@@ -22,7 +23,7 @@ func TestUsersGetOnlyTheRolesThatTheyWereGiven(t *testing.T) {
 // editState changes the fence's record as the application, whose readWrite covers it on a live side.
 func (f *fixture) editState(update ...any) {
 	f.Helper()
-	f.okay(f.entrances()[0].Collection("_tidemark").UpdateByID(f.ctx, stateID, doc(update...)))
+	f.okay(f.entrances()[0].Collection("_tidemark").UpdateByID(f.ctx, store.StateID, store.Doc(update...)))
 }
 
 func (f *fixture) recordRoles(user string, names ...string) {
@@ -31,7 +32,7 @@ func (f *fixture) recordRoles(user string, names ...string) {
 	for _, name := range names {
 		entry.Roles = append(entry.Roles, access.RoleName{Role: name, DB: f.database.Name})
 	}
-	f.editState("$set", doc("users", bson.A{entry}))
+	f.editState("$set", store.Doc("users", bson.A{entry}))
 }
 
 func editedRecordGivesNothing(t *testing.T, c *mongotest.Cluster) {
@@ -44,7 +45,7 @@ func editedRecordGivesNothing(t *testing.T, c *mongotest.Cluster) {
 	f.run(f.admin, "dropRole", "tidemark_fence.for.read")
 	f.keep()
 
-	f.editState("$set", doc("access", access.None))
+	f.editState("$set", store.Doc("access", access.None))
 	f.moveFence(side.Frozen, side.Closed)
 	f.wantAccess("closed", f.entrances(), access.None)
 	f.moveFence(side.Standby, side.Sealed, side.Live)
@@ -55,7 +56,7 @@ func editedRecordGivesNothing(t *testing.T, c *mongotest.Cluster) {
 func editedOldRecordGivesNothing(t *testing.T, c *mongotest.Cluster) {
 	f := withAudit(newFixture(t, c)).live()
 	f.fenceAsReleased()
-	f.ok(f.side.routers.Refresh(f.ctx))
+	f.ok(f.side.Routers.Refresh(f.ctx))
 	f.recordRoles(mongotest.AppUser, "dbOwner", "readWrite", "userAdmin")
 	f.keep()
 	f.ok(f.side.Retire(f.ctx, true))
@@ -86,7 +87,7 @@ func remadeRoleHasItsOwnHolders(t *testing.T, c *mongotest.Cluster) {
 	remake("at_opening")
 	f.moveFence(side.Sealed, side.Live)
 	f.run(f.admin, "revokeRolesFromUser", "contractor", "roles", bson.A{"tidemark_fence.for.at_end", "tidemark_fence.for.at_freeze"})
-	f.ok(f.side.routers.Refresh(f.ctx))
+	f.ok(f.side.Routers.Refresh(f.ctx))
 	f.wantReads("with no role", contractor, "accounts", false)
 	f.run(f.admin, "grantRolesToUser", "contractor", "roles", roles[:2])
 	f.keep()
@@ -103,17 +104,17 @@ func remadeRoleHasItsOwnHolders(t *testing.T, c *mongotest.Cluster) {
 
 func editedRecordChangesNoCollection(t *testing.T, c *mongotest.Cluster) {
 	f := withAudit(newFixture(t, c))
-	f.run(f.admin, "create", "moved", "validator", doc("$or", bson.A{doc("$jsonSchema", doc("title", validatorTitle+"0"))}))
+	f.run(f.admin, "create", "moved", "validator", store.Doc("$or", bson.A{store.Doc("$jsonSchema", store.Doc("title", store.ValidatorTitle+"0"))}))
 	f.config.MovedUsers = map[string][]string{"moved": {mongotest.AppUser}}
 	f.side = f.open()
 	f.live()
-	f.editState("$set", doc("departed", bson.A{"moved"}, "left", bson.A{"moved"}))
+	f.editState("$set", store.Doc("departed", bson.A{"moved"}, "left", bson.A{"moved"}))
 	f.keep()
 	f.ok(f.side.releaseDeparted(f.ctx))
-	f.editState("$set", doc("departed", bson.A{"moved"}, "left", bson.A{"moved"}))
+	f.editState("$set", store.Doc("departed", bson.A{"moved"}, "left", bson.A{"moved"}))
 	f.ok(f.side.Retire(f.ctx, true))
-	catalog, err := f.side.catalog(f.ctx)
+	catalog, err := f.side.Catalog(f.ctx)
 	f.ok(err)
-	title, _ := catalog["moved"].validator()
+	title, _ := catalog["moved"].OwnValidator()
 	f.require(title != "", "an earlier wave's collection has lost its validator or its name")
 }

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -20,14 +21,14 @@ func TestDocumentsFromBeforeTheCutoverAreKnownWithoutTheLog(t *testing.T) {
 		documents := f.admin.Collection("accounts")
 		var keys []record.Key
 		for id := range int64(5) {
-			f.okay(documents.InsertOne(f.ctx, doc("_id", id, "balance", id)))
+			f.okay(documents.InsertOne(f.ctx, store.Doc("_id", id, "balance", id)))
 			keys = append(keys, f.key(id))
 		}
 		f.moveFence(side.Sealed, side.Live)
-		f.okay(documents.ReplaceOne(f.ctx, doc("_id", 2), doc("balance", 7)))
+		f.okay(documents.ReplaceOne(f.ctx, store.Doc("_id", 2), store.Doc("balance", 7)))
 		for _, id := range []int64{1, 4} {
-			f.okay(documents.DeleteOne(f.ctx, doc("_id", id)))
-			f.okay(documents.InsertOne(f.ctx, doc("_id", id, "balance", id)))
+			f.okay(documents.DeleteOne(f.ctx, store.Doc("_id", id)))
+			f.okay(documents.InsertOne(f.ctx, store.Doc("_id", id, "balance", id)))
 		}
 		fresh, err := f.side.MayBeNew(f.ctx, f.table, keys)
 		if err == nil && !reflect.DeepEqual(fresh, []record.Key{keys[1], keys[4]}) {

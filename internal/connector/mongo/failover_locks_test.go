@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/keylock"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/placement"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -22,20 +23,20 @@ func awayFromHome(t *testing.T, table *record.Table) (f *fixture, place int, fai
 	c := mongotest.New(t, mongotest.Options{Shards: 2, Members: 2, CacheGiB: 0.25})
 	f = newFixture(t, c, table).live()
 	var database struct{ Primary string }
-	f.ok(f.admin.Client().Database("config").Collection("databases").FindOne(f.ctx, doc("_id", f.admin.Name())).Decode(&database))
-	f.ok(f.side.locks.Create(f.ctx))
+	f.ok(f.admin.Client().Database("config").Collection("databases").FindOne(f.ctx, store.Doc("_id", f.admin.Name())).Decode(&database))
+	f.ok(f.side.Locks.Create(f.ctx))
 	away := c.Sets[slices.IndexFunc(c.Sets, func(s *mongotest.ReplicaSet) bool { return s.Name != database.Primary })]
 	place = slices.IndexFunc(placement.Samples(2), func(place int64) bool {
-		plan, err := f.admin.RunCommand(f.ctx, doc("explain", doc("find", keylock.Spread, "filter", doc("place", place)))).Raw()
+		plan, err := f.admin.RunCommand(f.ctx, store.Doc("explain", store.Doc("find", keylock.Spread, "filter", store.Doc("place", place)))).Raw()
 		f.ok(err)
 		return plan.Lookup("queryPlanner", "winningPlan", "shards", "0", "shardName").StringValue() == away.Name
 	})
 	return f, place, func() {
 		f.ok(away.StepDown(f.ctx))
-		f.okay(f.side.note(f.ctx))
+		f.okay(f.side.Note(f.ctx))
 		// Other traffic has the new primary load its chunks, without which it would abort the transaction.
 		for _, name := range []string{"accounts", keylock.Spread} {
-			f.okay(f.side.db.Collection(name).CountDocuments(f.ctx, doc()))
+			f.okay(f.side.DB.Collection(name).CountDocuments(f.ctx, store.Doc()))
 		}
 	}
 }
@@ -73,11 +74,11 @@ func TestGatewayTakesNoUniqueValueTwiceAcrossAFailover(t *testing.T) {
 func TestPlainDriverTakesNoUniqueValueTwiceAcrossAFailover(t *testing.T) {
 	f, place, failOver := awayFromHome(t, payments())
 	pay := func(ctx context.Context, number int64) error {
-		_, err := f.side.db.Collection("accounts").InsertOne(ctx, doc("_id", doc("id", placement.Samples(2)[place], "balance", number), "note", "once"))
+		_, err := f.side.DB.Collection("accounts").InsertOne(ctx, store.Doc("_id", store.Doc("id", placement.Samples(2)[place], "balance", number), "note", "once"))
 		return err
 	}
-	_, err := f.side.sessions.Transact(f.ctx, forApplication, func(ctx context.Context) error {
-		f.okay(f.side.db.Collection("other").CountDocuments(ctx, doc()))
+	_, err := f.side.Sessions.Transact(f.ctx, store.ForApplication, func(ctx context.Context) error {
+		f.okay(f.side.DB.Collection("other").CountDocuments(ctx, store.Doc()))
 		f.ok(pay(f.ctx, 1))
 		failOver()
 		return pay(ctx, 2)

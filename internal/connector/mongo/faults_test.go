@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -29,7 +30,7 @@ func TestIdleLogOutlivesTheOplog(t *testing.T) {
 	running := f.head()
 	for {
 		for range 4 {
-			f.okay(f.admin.Collection("churn").InsertOne(f.ctx, doc("filler", strings.Repeat("x", 256<<10))))
+			f.okay(f.admin.Collection("churn").InsertOne(f.ctx, store.Doc("filler", strings.Repeat("x", 256<<10))))
 		}
 		head := f.head()
 		f.okay(f.readLog(running, head))
@@ -76,7 +77,7 @@ func (f *fixture) replayUntil(stop *atomic.Bool, batch side.Batch, rows []record
 			rows[id], batch.Changes = change.Row, append(batch.Changes, change)
 		}
 		// Only this goroutine moves the cursor, so one that has moved shows an earlier try's commit.
-		if err := persist(f.ctx, func() error { return ignoringErr(f.side.Apply(f.ctx, batch), side.ErrCursorMoved) }); err != nil {
+		if err := persist(f.ctx, func() error { return store.IgnoringErr(f.side.Apply(f.ctx, batch), side.ErrCursorMoved) }); err != nil {
 			return err
 		}
 		batch.From = batch.To
@@ -90,7 +91,7 @@ func (f *fixture) moveChunk(id int64) {
 	for _, set := range f.cluster.Sets {
 		f.ok(persist(f.ctx, func() error {
 			return f.cluster.Admin.Database("admin").RunCommand(f.ctx,
-				doc("moveChunk", f.database.Name+".accounts", "find", doc("_id", id), "to", set.Name, "_waitForDelete", true)).Err()
+				store.Doc("moveChunk", f.database.Name+".accounts", "find", store.Doc("_id", id), "to", set.Name, "_waitForDelete", true)).Err()
 		}))
 	}
 }
@@ -134,7 +135,7 @@ func TestCopyOutlastsChunkMovesAndAFailover(t *testing.T) {
 	f.ok(group.Wait())
 	f.copied().wantRows(slices.DeleteFunc(want, func(row record.Row) bool { return row == nil })...)
 	f.wantLogged(f.changesSince(start))
-	marked, err := f.admin.Collection("accounts").CountDocuments(f.ctx, bson.M{documents.MarkField: doc("$exists", true)})
+	marked, err := f.admin.Collection("accounts").CountDocuments(f.ctx, bson.M{documents.MarkField: store.Doc("$exists", true)})
 	f.require(err == nil && marked == 0, "%d markers are left (%v)", marked, err)
 }
 
@@ -145,8 +146,8 @@ func TestFreezeNeedsEveryRouterAndAbortNone(t *testing.T) {
 	survivor := f.entrances()[:1]
 	c.Routers[1].Kill()
 	f.ok(persist(f.ctx, func() error {
-		problems, err := f.side.routers.Problems(f.ctx)
-		f.wantText(refusal(problems), c.Routers[1].Addr)
+		problems, err := f.side.Routers.Problems(f.ctx)
+		f.wantText(store.Refusal(problems), c.Routers[1].Addr)
 		return err
 	}))
 	f.attempt++

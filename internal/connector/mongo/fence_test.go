@@ -19,6 +19,8 @@ import (
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
 	"github.com/tidemark/tidemark/internal/connector/mongo/guard"
 	"github.com/tidemark/tidemark/internal/connector/mongo/session"
+	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -47,19 +49,19 @@ func TestFence(t *testing.T) {
 	})
 }
 
-func accountDocument(id int64) bson.D { return doc("_id", id, "balance", int64(0), "note", "x") }
+func accountDocument(id int64) bson.D { return store.Doc("_id", id, "balance", int64(0), "note", "x") }
 
 // wantAccess checks, on pooled connections, what the application may do.
 func (f *fixture) wantAccess(when string, entrances []*mongo.Database, want access.Level) {
 	f.Helper()
 	for i, db := range entrances {
-		_, read := db.Collection("accounts").CountDocuments(f.ctx, doc())
-		_, write := db.Collection("accounts").DeleteOne(f.ctx, doc("_id", -1))
+		_, read := db.Collection("accounts").CountDocuments(f.ctx, store.Doc())
+		_, write := db.Collection("accounts").DeleteOne(f.ctx, store.Doc("_id", -1))
 		for level, err := range map[access.Level]error{access.Read: read, access.Write: write} {
-			f.require(want >= level && err == nil || want < level && hasCode(err, codeUnauthorized),
+			f.require(want >= level && err == nil || want < level && store.HasCode(err, store.CodeUnauthorized),
 				"%s, entrance %d: access %d gave %v", when, i, level, err)
 		}
-		f.okay(db.Collection("audit").InsertOne(f.ctx, doc()))
+		f.okay(db.Collection("audit").InsertOne(f.ctx, store.Doc()))
 	}
 }
 
@@ -84,14 +86,14 @@ func fenceGovernsPlainDrivers(t *testing.T, c *mongotest.Cluster) {
 		side.Sealed, side.Live, side.Frozen, side.Live, side.Frozen, side.Closed, side.Standby, side.Sealed, side.Standby, side.Sealed, side.Live,
 	} {
 		f.moveFence(step)
-		f.wantAccess(step.String(), entrances, access.At(step, f.side.routers))
+		f.wantAccess(step.String(), entrances, access.At(step, f.side.Routers))
 	}
 	f.ok(f.side.Retire(f.ctx, true))
 	f.wantAccess("retired", entrances, access.Write)
 	f.wantOwnRolesOnly()
-	left, err := f.side.control.CountDocuments(f.ctx, doc())
+	left, err := f.side.Control.CountDocuments(f.ctx, store.Doc())
 	f.require(err == nil && left == 1, "%d control documents are left (%v), want the state alone", left, err)
-	catalog, err := f.side.catalog(f.ctx)
+	catalog, err := f.side.Catalog(f.ctx)
 	f.require(err == nil && !catalog["accounts"].Options.Images.Enabled, "post-images are left on (%v)", err)
 }
 
@@ -100,8 +102,8 @@ func fenceRefusesWithoutAWrite(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c).copying().copied()
 	tickets := func() (stored []bson.Raw) {
 		for _, name := range []string{"_tidemark", "_tidemark." + f.config.Migration} {
-			found, err := f.side.db.Collection(name).Find(f.ctx, doc("_id", under(f.config.Migration+"/guard/ticket/"), "touched", doc("$exists", true)))
-			some, err := all[bson.Raw](f.ctx, found, err)
+			found, err := f.side.DB.Collection(name).Find(f.ctx, store.Doc("_id", store.Under(f.config.Migration+"/guard/ticket/"), "touched", store.Doc("$exists", true)))
+			some, err := store.All[bson.Raw](f.ctx, found, err)
 			f.ok(err)
 			stored = append(stored, some...)
 		}
@@ -150,14 +152,14 @@ func fenceEndsCommand(t *testing.T, c *mongotest.Cluster) {
 	f.ok(err)
 	defer holder.EndSession(f.ctx)
 	f.ok(holder.StartTransaction())
-	f.okay(f.admin.Collection("accounts").DeleteOne(mongo.NewSessionContext(f.ctx, holder), doc("_id", 1)))
+	f.okay(f.admin.Collection("accounts").DeleteOne(mongo.NewSessionContext(f.ctx, holder), store.Doc("_id", 1)))
 	outcome := make(chan error, 1)
 	go func() {
-		_, err := accounts.UpdateByID(f.ctx, 1, doc("$inc", doc("balance", 50)))
+		_, err := accounts.UpdateByID(f.ctx, 1, store.Doc("$inc", store.Doc("balance", 50)))
 		outcome <- err
 	}()
 	for waiting := []call.Operation(nil); len(waiting) == 0; {
-		waiting, err = call.Operations(f.ctx, f.side.admin, false, doc("op", "update", "ns", f.database.Name+".accounts"))
+		waiting, err = call.Operations(f.ctx, f.side.Admin, false, store.Doc("op", "update", "ns", f.database.Name+".accounts"))
 		f.ok(err)
 	}
 	f.moveFence(side.Frozen)
@@ -180,7 +182,7 @@ func freezeFollowsPlainWrites(t *testing.T, c *mongotest.Cluster) {
 			writing.Go(func() {
 				begun := sync.OnceFunc(started.Done)
 				defer begun()
-				for err := error(nil); !hasCode(err, codeUnauthorized) && f.ctx.Err() == nil; begun() {
+				for err := error(nil); !store.HasCode(err, store.CodeUnauthorized) && f.ctx.Err() == nil; begun() {
 					id := next.Add(2)
 					if err = insertPair(f.ctx, entrances[w%len(entrances)], id, w >= writers/2); err == nil {
 						acknowledged.Store(string(f.key(id)), true)
@@ -220,26 +222,26 @@ func insertPair(ctx context.Context, db *mongo.Database, id int64, atomically bo
 func fenceIgnoresLateCommands(t *testing.T, c *mongotest.Cluster) {
 	f := withAudit(newFixture(t, c)).live()
 	entrances := f.entrances()
-	live, err := f.side.view(f.ctx)
+	live, err := f.side.View(f.ctx)
 	f.ok(err)
 	opened := f.fenceRoles()
 	f.moveFence(side.Frozen, side.Closed)
 
-	_, fenced := errors.AsType[*side.FencedError](f.side.fence.access(&live.state).Open(f.ctx))
+	_, fenced := errors.AsType[*side.FencedError](f.side.Access(&live.State).Open(f.ctx))
 	f.require(fenced, "a late opening was not refused")
 	const standIn = "tidemark_fence.for.readWrite"
-	_, err = durably(f.ctx, f.admin, doc("grantRolesToRole", standIn, "roles", slices.DeleteFunc(opened, func(name string) bool { return name == standIn })))
+	_, err = store.Durably(f.ctx, f.admin, store.Doc("grantRolesToRole", standIn, "roles", slices.DeleteFunc(opened, func(name string) bool { return name == standIn })))
 	f.wantText(err, "RoleNotFound")
 	f.wantAccess("after a late opening", entrances, access.None)
 
-	closing := live.state
+	closing := live.State
 	closing.Attempt, closing.Step = int64(f.attempt), side.Closed
 	f.moveFence(side.Live)
-	f.ok(f.side.fence.restrict(f.ctx, &closing))
+	f.ok(f.side.Restrict(f.ctx, &closing))
 	f.wantAccess("after a late closing", entrances, access.Write)
 
 	f.ok(f.side.Retire(f.ctx, true))
-	f.require(f.side.enrol(f.ctx, &live.state, nil) != nil, "a late Prepare was not refused")
+	f.require(f.side.enrol(f.ctx, &live.State, nil) != nil, "a late Prepare was not refused")
 	f.wantOwnRolesOnly()
 }
 
@@ -249,7 +251,7 @@ func fenceOutlastsAbort(t *testing.T, c *mongotest.Cluster) {
 	f.ok(f.apply(f.delete(f.key(1)), f.put(account(2, 2, "x"))))
 	f.ok(f.side.Retire(f.ctx, false))
 	f.wantPlaceholder("after an abort", entrances...)
-	f.wantShelved(abortedShelf, 1) // the row without the marker
+	f.wantShelved(shape.AbortedShelf, 1) // the row without the marker
 
 	f.config.Migration = "second"
 	f.side = f.open()
@@ -262,7 +264,7 @@ func fenceOutlastsAbort(t *testing.T, c *mongotest.Cluster) {
 func (f *fixture) abandon(work func(ctx context.Context) error) (wake func() error) {
 	worked, woken, outcome := make(chan error), make(chan struct{}), make(chan error)
 	go func() {
-		_, err := f.side.sessions.Transact(f.ctx, forMigration, func(ctx context.Context) error {
+		_, err := f.side.Sessions.Transact(f.ctx, store.ForMigration, func(ctx context.Context) error {
 			worked <- work(ctx)
 			<-woken
 			return nil
@@ -286,8 +288,8 @@ func abandonedTransactionsEnd(t *testing.T, c *mongotest.Cluster) {
 		batch := f.batch(0)
 		wake := f.abandon(func(ctx context.Context) error {
 			var late documents.Bulk
-			late.Put(f.side.collectionOf(f.table).Collection, f.key(1), account(1, 1, "late"))
-			return errors.Join(held(f.side.guards.Move(ctx, bson.Timestamp{T: 1 << 31}, batch.Moves())), late.Send(ctx, f.side.sharded()))
+			late.Put(f.side.CollectionOf(f.table).Collection, f.key(1), account(1, 1, "late"))
+			return errors.Join(store.Held(f.side.Guards.Move(ctx, bson.Timestamp{T: 1 << 31}, batch.Moves())), late.Send(ctx, f.side.Sharded()))
 		})
 		blocked()
 		f.require(wake() != nil, "the abandoned transaction committed")
@@ -310,7 +312,7 @@ func (f *fixture) wantRefused(change func(*side.Config), texts ...string) {
 	s := other.open()
 	problems, err := s.Check(f.ctx)
 	f.ok(err)
-	f.wantText(refusal(problems), texts...)
+	f.wantText(store.Refusal(problems), texts...)
 	f.require(s.Prepare(f.ctx) != nil, "Prepare went ahead despite %v", problems)
 }
 
@@ -330,10 +332,10 @@ func checkNamesObstacles(t *testing.T, c *mongotest.Cluster) {
 	if len(c.Routers) > 0 {
 		f.wantRefused(func(config *side.Config) { config.URL = f.database.URLThrough(mongotest.Migrator, c.Routers[0]) }, "is not in the URL")
 	}
-	f.okay(f.admin.Collection("t0").InsertOne(f.ctx, doc()))
-	f.okay(durably(f.ctx, f.admin, doc("create", "t1", "collation", doc("locale", "en", "strength", 1))))
-	f.okay(durably(f.ctx, f.admin, doc("create", "t2", "viewOn", "t0")))
-	f.okay(durably(f.ctx, f.admin, doc("createIndexes", "t3", "indexes", bson.A{doc("name", "ttl", "key", doc("at", 1), "expireAfterSeconds", 1)})))
+	f.okay(f.admin.Collection("t0").InsertOne(f.ctx, store.Doc()))
+	f.okay(store.Durably(f.ctx, f.admin, store.Doc("create", "t1", "collation", store.Doc("locale", "en", "strength", 1))))
+	f.okay(store.Durably(f.ctx, f.admin, store.Doc("create", "t2", "viewOn", "t0")))
+	f.okay(store.Durably(f.ctx, f.admin, store.Doc("createIndexes", "t3", "indexes", bson.A{store.Doc("name", "ttl", "key", store.Doc("at", 1), "expireAfterSeconds", 1)})))
 	f.wantRefused(func(*side.Config) {}, "is not empty", "has a collation", "is a view", "expire")
 }
 
@@ -342,15 +344,15 @@ func TestCheckRefusesAServerWithoutAccessControl(t *testing.T) {
 	f := newFixture(t, mongotest.New(t, mongotest.Options{NoAuth: true}))
 	f.wantRefused(func(*side.Config) {}, "no access control")
 	// Such a server lets users log in, and then ignores their roles.
-	f.okay(durably(f.ctx, f.admin, doc("createUser", "u", "pwd", "p", "roles", bson.A{doc("role", "root", "db", "admin")})))
+	f.okay(store.Durably(f.ctx, f.admin, store.Doc("createUser", "u", "pwd", "p", "roles", bson.A{store.Doc("role", "root", "db", "admin")})))
 	f.wantRefused(func(c *side.Config) { c.URL = strings.Replace(c.URL, "//", "//u:p@", 1) }, "no access control")
 }
 
 func TestUnknownFormatIsRefused(t *testing.T) {
 	t.Parallel()
-	raw, err := bson.Marshal(doc("_id", stateID, "format", 2))
+	raw, err := bson.Marshal(store.Doc("_id", store.StateID, "format", 2))
 	if err == nil {
-		err = (&database{guards: &guard.Set{}}).addTo(new(view), raw)
+		err = (&store.Store{Guards: &guard.Set{}}).AddTo(new(store.View), raw)
 	}
 	(&fixture{TB: t}).wantText(err, "format version 2")
 }

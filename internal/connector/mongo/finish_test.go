@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -29,16 +30,16 @@ func TestFinishOutlastsAFailoverThatUndoesTheOpening(t *testing.T) {
 	// A secondary may still take the write that it was waiting for, so the one that counts is the first that gets no majority.
 	f.ok(retry.Until(f.ctx, func() (bool, error) {
 		return briefly(func(ctx context.Context) error {
-			_, err := primary.Run(ctx, doc("appendOplogNote", 1, "data", doc(), "writeConcern", doc("w", "majority")))
+			_, err := primary.Run(ctx, store.Doc("appendOplogNote", 1, "data", store.Doc(), "writeConcern", store.Doc("w", "majority")))
 			return err
 		}) != nil, nil
 	}))
 	f.ok(retry.Until(f.ctx, func() (bool, error) {
 		_ = briefly(func(ctx context.Context) error {
-			return f.admin.RunCommand(ctx, doc("grantRolesToRole", standIn, "roles", openings)).Err()
+			return f.admin.RunCommand(ctx, store.Doc("grantRolesToRole", standIn, "roles", openings)).Err()
 		})
-		f.side.routers.Reopen(f.ctx)
-		_, err := entrances[0].Collection("rates").DeleteOne(f.ctx, doc("_id", -1))
+		f.side.Routers.Reopen(f.ctx)
+		_, err := entrances[0].Collection("rates").DeleteOne(f.ctx, store.Doc("_id", -1))
 		return err == nil, err
 	}))
 
@@ -47,10 +48,10 @@ func TestFinishOutlastsAFailoverThatUndoesTheOpening(t *testing.T) {
 	primary.Kill()
 	for _, member := range c.Config.Members {
 		if member != primary {
-			f.okay(member.Run(f.ctx, doc("configureFailPoint", "stopReplProducer", "mode", "off")))
+			f.okay(member.Run(f.ctx, store.Doc("configureFailPoint", "stopReplProducer", "mode", "off")))
 		}
 	}
 	f.ok(persist(f.ctx, func() error { return retire(f.ctx) }))
-	f.side.routers.Reopen(f.ctx) // as each does by itself within 30 s
+	f.side.Routers.Reopen(f.ctx) // as each does by itself within 30 s
 	f.wantRatesWritable(entrances)
 }

@@ -11,6 +11,8 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/connector/mongo/serve"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -74,7 +76,7 @@ func readsFollowALargeRole(f *fixture) {
 	f.run(f.admin, "createRole", "teller", "privileges", others, "roles", bson.A{"inner"})
 	f.run(f.admin, "updateUser", mongotest.AppUser, "roles", bson.A{"teller"})
 	get := f.op(record.Get, 1, nil)
-	surveyed, err := f.side.readRights(f.ctx)
+	surveyed, err := f.side.ReadRights(f.ctx)
 	f.ok(err)
 	first, err := surveyed.Refresh(f.ctx)
 	f.ok(err)
@@ -111,7 +113,7 @@ func TestGatewayAsFenceWritesWhileTheConfigServersAreSilent(t *testing.T) {
 		f.ok(f.execute(put).Err)
 	}
 	f.ok(f.cluster.Config.Members[0].Pause())
-	for began := time.Now(); time.Since(began) < readingStale+readingOverdue; {
+	for began := time.Now(); time.Since(began) < serve.ReadingStale+serve.ReadingOverdue; {
 		f.ok(f.execute(put).Err)
 	}
 }
@@ -120,7 +122,7 @@ func gatewayObeysABlock(f *fixture) {
 	f.live().pay()
 	add := f.op(record.Add, 1, record.NewRow(record.Value{State: record.Unchanged}, record.IntValue(1), record.Value{State: record.Unchanged}))
 	stored := func() string {
-		document, err := f.admin.Collection("accounts").FindOne(f.ctx, doc("_id", 1)).Raw()
+		document, err := f.admin.Collection("accounts").FindOne(f.ctx, store.Doc("_id", 1)).Raw()
 		f.ok(err)
 		return document.String()
 	}

@@ -6,6 +6,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -22,7 +23,7 @@ func TestRowThatADriverHoldsDelaysNoOther(t *testing.T) {
 	f.ok(err)
 	defer driver.EndSession(f.ctx)
 	f.ok(driver.StartTransaction())
-	_, err = f.admin.Collection("accounts").DeleteOne(mongo.NewSessionContext(f.ctx, driver), doc())
+	_, err = f.admin.Collection("accounts").DeleteOne(mongo.NewSessionContext(f.ctx, driver), store.Doc())
 	f.ok(err)
 	outcomes := f.side.Execute(side.Promptly(f.ctx), 0, []side.Txn{put(1, 2), put(2, 2)})
 	f.require(errors.Is(outcomes[0].Err, side.ErrHeld) && outcomes[1].Err == nil, "the outcomes are %v", outcomes)

@@ -12,6 +12,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -61,11 +62,11 @@ func newFixture(t testing.TB, c *mongotest.Cluster, tables ...*record.Table) *fi
 	}
 	d := c.SharedDatabase(t)
 	f := &fixture{TB: t, ctx: ctx, cluster: c, database: d, admin: c.Admin.Database(d.Name)}
-	f.ok(refusal(problems))
+	f.ok(store.Refusal(problems))
 	// No test may pass because MongoDB has ended a transaction by itself.
 	for _, set := range c.Sets {
 		for _, member := range set.Members {
-			f.okay(member.Run(ctx, doc("setParameter", 1, "transactionLifetimeLimitSeconds", int(2*testLimit.Seconds()))))
+			f.okay(member.Run(ctx, store.Doc("setParameter", 1, "transactionLifetimeLimitSeconds", int(2*testLimit.Seconds()))))
 		}
 	}
 	f.table = mapped[0]

@@ -8,22 +8,22 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
-	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 )
-
-var _ side.Holder = (*Side)(nil)
 
 // Holdings knows a collection by its UUID, and by the servers that the first is on. A copy of the files has the same UUIDs,
 // and may have the same list of members.
 func (s *Side) Holdings(ctx context.Context) (map[string]string, error) {
-	catalog, err := s.catalog(ctx)
-	maps.DeleteFunc(catalog, func(name string, entry catalogEntry) bool { return s.tables[name] == nil || entry.Type != "collection" })
+	catalog, err := s.Catalog(ctx)
+	maps.DeleteFunc(catalog, func(name string, entry store.CatalogEntry) bool {
+		return s.Tables[name] == nil || entry.Type != "collection"
+	})
 	if err != nil || len(catalog) == 0 {
 		return nil, err
 	}
 	first := slices.Min(slices.Collect(maps.Keys(catalog)))
-	found, err := s.db.Collection(first).Aggregate(ctx, bson.A{doc("$collStats", doc()), doc("$sort", doc("host", 1))})
-	servers, err := all[struct{ Host string }](ctx, found, err)
+	found, err := s.DB.Collection(first).Aggregate(ctx, bson.A{store.Doc("$collStats", store.Doc()), store.Doc("$sort", store.Doc("host", 1))})
+	servers, err := store.All[struct{ Host string }](ctx, found, err)
 	held := map[string]string{}
 	for name, entry := range catalog {
 		held[name] = fmt.Sprintf("%x on %v", entry.Info.UUID.Data, servers)

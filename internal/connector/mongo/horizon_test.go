@@ -12,6 +12,8 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
+	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -103,7 +105,7 @@ func TestAMoveShowsNoLaterTransactionUnderItsStamp(t *testing.T) {
 	})
 	t.Run("Delete", func(t *testing.T) {
 		m := newMover(t, c, false)
-		m.moveUnder(m.on(mongo.NewDeleteOneModel().SetFilter(doc("_id", int64(1), "balance", m.to))))
+		m.moveUnder(m.on(mongo.NewDeleteOneModel().SetFilter(store.Doc("_id", int64(1), "balance", m.to))))
 		m.wantWholeHorizons()
 	})
 }
@@ -113,32 +115,32 @@ func (m *mover) moveUnder(write func(context.Context) error) {
 	sets := m.cluster.Sets
 	holdCommits := func(mode string) {
 		for _, set := range sets[1:] {
-			m.okay(set.Members[0].Run(m.ctx, doc("configureFailPoint", "hangBeforeCommitingTxn", "mode", mode)))
+			m.okay(set.Members[0].Run(m.ctx, store.Doc("configureFailPoint", "hangBeforeCommitingTxn", "mode", mode)))
 		}
 	}
 	var third int64
 	for shard := ""; shard != sets[2].Name; {
 		var err error
 		third++
-		shard, err = shardOf(m.ctx, m.cards, doc("balance", third))
+		shard, err = shape.ShardOf(m.ctx, m.cards, store.Doc("balance", third))
 		m.ok(err)
 	}
 	committed := make(chan error, 1)
 	m.commitLate(0, func() {
 		ctx := m.begin(m.admin)
 		m.ok(write(ctx))
-		m.okay(m.cards.InsertOne(ctx, doc("_id", int64(2), "balance", third, "note", "x", "extra", doc("n", 0))))
+		m.okay(m.cards.InsertOne(ctx, store.Doc("_id", int64(2), "balance", third, "note", "x", "extra", store.Doc("n", 0))))
 		holdCommits("alwaysOn")
 		go func() { committed <- mongo.SessionFromContext(ctx).CommitTransaction(ctx) }()
 		for _, set := range sets[1:] {
-			m.awaitOperation(append(doc("shard", set.Name), call.Prepared...))
+			m.awaitOperation(append(store.Doc("shard", set.Name), call.Prepared...))
 		}
 	}, m.move)
 	between := m.head()
 	holdCommits("off")
 	m.ok(<-committed)
 	// This settles the move alone, so that a horizon could come between the two.
-	m.okay(m.side.control.InsertOne(m.ctx, doc("_id", m.side.id("settled", "")+strconv.FormatUint(between.Commit, 10))))
+	m.okay(m.side.Control.InsertOne(m.ctx, store.Doc("_id", m.side.ID("settled", "")+strconv.FormatUint(between.Commit, 10))))
 }
 
 // wantWholeHorizons reads the log of moveUnder. Up to each horizon it must have all of the second transaction, or nothing.

@@ -20,6 +20,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/changelog"
 	"github.com/tidemark/tidemark/internal/connector/mongo/changestream"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -42,7 +43,9 @@ func card(id, balance int64, note string, n int64) record.Row {
 	return account(id, balance, note).Append(record.TextValue(fmt.Sprintf(`{"n": %d}`, n)))
 }
 
-func cardDocument(id int64) bson.D { return append(accountDocument(id), doc("extra", doc("n", 0))...) }
+func cardDocument(id int64) bson.D {
+	return append(accountDocument(id), store.Doc("extra", store.Doc("n", 0))...)
+}
 
 func twoTables() []*record.Table {
 	return []*record.Table{accounts(), cards("cards")}
@@ -55,7 +58,7 @@ func (f *fixture) tell() (commits *atomic.Int64, stop func()) {
 	for _, t := range f.config.Tables {
 		var documents []bson.D
 		for id := range int64(tellers * tellerAccounts) {
-			documents = append(documents, doc("_id", id, "balance", int64(0), "note", "0", "extra", doc("n", 0))[:len(t.Columns)])
+			documents = append(documents, store.Doc("_id", id, "balance", int64(0), "note", "0", "extra", store.Doc("n", 0))[:len(t.Columns)])
 		}
 		f.okay(db.Collection(t.Collection).InsertMany(f.ctx, documents))
 	}
@@ -63,11 +66,11 @@ func (f *fixture) tell() (commits *atomic.Int64, stop func()) {
 	var stopped atomic.Bool
 	var group errgroup.Group
 	for teller := range tellers {
-		own := doc("_id", doc("$gte", teller*tellerAccounts, "$lt", (teller+1)*tellerAccounts))
+		own := store.Doc("_id", store.Doc("$gte", teller*tellerAccounts, "$lt", (teller+1)*tellerAccounts))
 		work := func(ctx context.Context) (result any, err error) {
 			for step := range 2 {
 				for _, t := range f.config.Tables {
-					update := []any{doc("$inc", doc("balance", 1, "extra.n", 1)[:len(t.Columns)-2]), bson.A{doc("$set", doc("note", doc("$toString", "$balance")))}}[step]
+					update := []any{store.Doc("$inc", store.Doc("balance", 1, "extra.n", 1)[:len(t.Columns)-2]), bson.A{store.Doc("$set", store.Doc("note", store.Doc("$toString", "$balance")))}}[step]
 					if result, err = db.Collection(t.Collection).UpdateMany(ctx, own, update); err != nil {
 						return nil, err
 					}
@@ -139,15 +142,15 @@ func TestShardStartsAfterACrashAmidTransactions(t *testing.T) {
 
 	victim, survivor := c.Sets[0].Members[0], c.Sets[1].Members[0]
 	holdDecisions := func(p *mongotest.Process, mode string) {
-		f.okay(p.Run(f.ctx, doc("configureFailPoint", "hangBeforeWritingDecision", "mode", mode)))
+		f.okay(p.Run(f.ctx, store.Doc("configureFailPoint", "hangBeforeWritingDecision", "mode", mode)))
 	}
 	holdDecisions(victim, "alwaysOn")
 	holdDecisions(survivor, "alwaysOn")
 	f.ok(retry.Until(f.ctx, func() (bool, error) {
-		status, err := victim.Run(f.ctx, doc("serverStatus", 1))
+		status, err := victim.Run(f.ctx, store.Doc("serverStatus", 1))
 		return err == nil && status.Lookup("transactions", "currentPrepared").AsInt64() >= tellers, err
 	}))
-	f.okay(victim.Run(f.ctx, doc("appendOplogNote", 1, "data", doc("flush", 1), "writeConcern", doc("w", "majority"))))
+	f.okay(victim.Run(f.ctx, store.Doc("appendOplogNote", 1, "data", store.Doc("flush", 1), "writeConcern", store.Doc("w", "majority"))))
 	victim.Kill()
 	holdDecisions(survivor, "off")
 	err := victim.Start(f.ctx)
@@ -174,7 +177,7 @@ func TestShardedUpdates(t *testing.T) {
 // readInRuns reads the log up to the present, under lower limits.
 func (f *fixture) readInRuns(after side.Position, runEvents, scoutKeys int) []side.Change {
 	f.Helper()
-	db := f.side.logDatabase()
+	db := f.side.LogDatabase()
 	db.RunEvents, db.ScoutKeys = runEvents, scoutKeys
 	return f.readFrom(db, after)
 }
@@ -208,9 +211,9 @@ func updatesGiveEveryCommit(t *testing.T, c *mongotest.Cluster) {
 	// A user who may not list the shards gets the router's own stream, whose positions are the same.
 	f.require(f.readsByShard(), "the log reads one stream")
 	f.require(!f.risksUnlistedShards(), "a user who may list the shards is a risk")
-	f.okay(durably(f.ctx, c.Admin.Database("admin"), doc("revokePrivilegesFromRole", "tidemark_"+f.database.Name,
-		"privileges", bson.A{doc("resource", doc("db", "config", "collection", "shards"), "actions", bson.A{"find"})})))
-	f.ok(f.side.routers.Refresh(f.ctx))
+	f.okay(store.Durably(f.ctx, c.Admin.Database("admin"), store.Doc("revokePrivilegesFromRole", "tidemark_"+f.database.Name,
+		"privileges", bson.A{store.Doc("resource", store.Doc("db", "config", "collection", "shards"), "actions", bson.A{"find"})})))
+	f.ok(f.side.Routers.Refresh(f.ctx))
 	f.require(!f.readsByShard(), "the log reads the shards apart")
 	f.require(f.risksUnlistedShards(), "a user who may not list the shards is no risk")
 	merged := f.changesSince(start)
@@ -231,28 +234,28 @@ func (f *fixture) readsByShard() bool {
 func randomUpdate(r *rand.Rand, n int32) any {
 	path := "extra." + []string{"a", "a.b", "a.0", "list", "list.0", "list.4", "list.1.x", "list.2.0", "7", "7.1"}[r.IntN(10)]
 	filler := strings.Repeat("f", 100) // keeps a pipeline's change smaller than a replacement
-	value := []any{n, "text", nil, doc("b", n, "f", filler), bson.A{filler, doc("x", n), bson.A{n}, filler}}[r.IntN(5)]
-	dotted := doc("$setField", doc("field", "a.b", "input", "$extra", "value", []any{n, "$$REMOVE"}[r.IntN(2)]))
+	value := []any{n, "text", nil, store.Doc("b", n, "f", filler), bson.A{filler, store.Doc("x", n), bson.A{n}, filler}}[r.IntN(5)]
+	dotted := store.Doc("$setField", store.Doc("field", "a.b", "input", "$extra", "value", []any{n, "$$REMOVE"}[r.IntN(2)]))
 	return []any{
-		doc("$set", doc(path, value)),
-		doc("$set", doc(path, value, "balance", int64(n))),
-		doc("$unset", doc(path, 1)),
-		doc("$push", doc(path, value)),
-		doc("$pop", doc(path, 1)),
-		doc("$rename", doc(path, "extra.moved")),
-		bson.A{doc("$set", doc("extra.list", doc("$slice", bson.A{"$extra.list", 2})))},
-		bson.A{doc("$set", doc("extra", dotted))},
-		bson.A{doc("$set", doc("extra", dotted)), doc("$set", doc("extra.a.b", -n))},
+		store.Doc("$set", store.Doc(path, value)),
+		store.Doc("$set", store.Doc(path, value, "balance", int64(n))),
+		store.Doc("$unset", store.Doc(path, 1)),
+		store.Doc("$push", store.Doc(path, value)),
+		store.Doc("$pop", store.Doc(path, 1)),
+		store.Doc("$rename", store.Doc(path, "extra.moved")),
+		bson.A{store.Doc("$set", store.Doc("extra.list", store.Doc("$slice", bson.A{"$extra.list", 2})))},
+		bson.A{store.Doc("$set", store.Doc("extra", dotted))},
+		bson.A{store.Doc("$set", store.Doc("extra", dotted)), store.Doc("$set", store.Doc("extra.a.b", -n))},
 	}[r.IntN(9)]
 }
 
 func updatesGiveWhatWasStored(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c, cards("accounts")).live()
-	accounts, codec := f.entrances()[0].Collection("accounts"), f.side.collectionOf(f.table).Codec
+	accounts, codec := f.entrances()[0].Collection("accounts"), f.side.CollectionOf(f.table).Codec
 	start, r := f.head(), rand.New(rand.NewPCG(1, 2))
 	var rows []record.Row
 	for id := range int64(4) {
-		document, err := bson.Marshal(append(accountDocument(id), doc("extra", doc("pad", noise[:2000]))...))
+		document, err := bson.Marshal(append(accountDocument(id), store.Doc("extra", store.Doc("pad", noise[:2000]))...))
 		f.ok(err)
 		f.okay(accounts.InsertOne(f.ctx, document))
 		row, err := codec.AppendRow(nil, document)
@@ -261,13 +264,13 @@ func updatesGiveWhatWasStored(t *testing.T, c *mongotest.Cluster) {
 	}
 	for n := range int32(1000) {
 		id := r.IntN(4)
-		before, err := accounts.FindOne(f.ctx, doc("_id", id)).Raw()
+		before, err := accounts.FindOne(f.ctx, store.Doc("_id", id)).Raw()
 		f.ok(err)
 		update := randomUpdate(r, n)
 		if n%10 == 9 {
-			update = doc("$set", doc("balance", int64(n)))
+			update = store.Doc("$set", store.Doc("balance", int64(n)))
 		}
-		after, err := accounts.FindOneAndUpdate(f.ctx, doc("_id", id), update, options.FindOneAndUpdate().SetReturnDocument(options.After)).Raw()
+		after, err := accounts.FindOneAndUpdate(f.ctx, store.Doc("_id", id), update, options.FindOneAndUpdate().SetReturnDocument(options.After)).Raw()
 		if _, refused := errors.AsType[mongo.ServerError](err); refused || slices.Equal(before, after) {
 			continue
 		}
@@ -283,18 +286,18 @@ func updatesGiveWhatWasStored(t *testing.T, c *mongotest.Cluster) {
 func largeUpdatesComeInShortRuns(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c, cards("accounts")).live()
 	accounts, note := f.entrances()[0].Collection("accounts"), noise[:3<<20]
-	f.okay(accounts.InsertOne(f.ctx, doc("_id", int64(1), "balance", int64(0), "note", note, "extra", doc("n", 0))))
+	f.okay(accounts.InsertOne(f.ctx, store.Doc("_id", int64(1), "balance", int64(0), "note", note, "extra", store.Doc("n", 0))))
 	start := f.head()
 	var rows []record.Row
 	for n := range int64(64<<20/len(note) + 4) {
-		f.okay(accounts.UpdateByID(f.ctx, 1, doc("$inc", doc("extra.n", 1))))
+		f.okay(accounts.UpdateByID(f.ctx, 1, store.Doc("$inc", store.Doc("extra.n", 1))))
 		rows = append(rows, card(1, 0, note, n+1))
 	}
 	// Each run begins with a read of one snapshot.
-	db, runs := f.side.logDatabase(), map[uint64]bool{}
+	db, runs := f.side.LogDatabase(), map[uint64]bool{}
 	db.AtCommit = func(ctx context.Context, commit uint64, read func(context.Context) error) error {
 		runs[commit] = true
-		return f.side.atCommit(ctx, commit, read)
+		return f.side.AtCommit(ctx, commit, read)
 	}
 	f.wantLogged(f.readFrom(db, start), rows...)
 	f.require(len(runs) > 1, "all the documents were held at once")
@@ -302,9 +305,9 @@ func largeUpdatesComeInShortRuns(t *testing.T, c *mongotest.Cluster) {
 
 func rehearseTurnsImagesOff(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c).copying().copied()
-	f.okay(durably(f.ctx, f.admin, doc("collMod", "accounts", "changeStreamPreAndPostImages", doc("enabled", true))))
+	f.okay(store.Durably(f.ctx, f.admin, store.Doc("collMod", "accounts", "changeStreamPreAndPostImages", store.Doc("enabled", true))))
 	f.ok(f.side.Rehearse(f.ctx))
-	catalog, err := f.side.catalog(f.ctx)
+	catalog, err := f.side.Catalog(f.ctx)
 	f.require(err == nil && !catalog["accounts"].Options.Images.Enabled, "post-images are on (%v)", err)
 }
 
@@ -316,8 +319,8 @@ func (f *fixture) outliveSnapshots() {
 	for _, set := range f.cluster.Sets {
 		f.ok(retry.Until(f.ctx, func() (bool, error) {
 			f.head()
-			_, err := set.Members[0].Run(f.ctx, doc("find", "system.version", "readConcern", doc("level", "snapshot", "atClusterTime", changestream.TimestampOf(now.Commit))))
-			return err != nil, ignoring(err, codeSnapshotTooOld)
+			_, err := set.Members[0].Run(f.ctx, store.Doc("find", "system.version", "readConcern", store.Doc("level", "snapshot", "atClusterTime", changestream.TimestampOf(now.Commit))))
+			return err != nil, store.Ignoring(err, codeSnapshotTooOld)
 		}))
 	}
 }
@@ -326,7 +329,7 @@ func (f *fixture) outliveSnapshots() {
 func (f *fixture) loseSnapshots() {
 	keep := func(window time.Duration) {
 		for _, set := range f.cluster.Sets {
-			f.okay(set.Members[0].Run(f.ctx, doc("setParameter", 1, "minSnapshotHistoryWindowInSeconds", int32(window.Seconds()))))
+			f.okay(set.Members[0].Run(f.ctx, store.Doc("setParameter", 1, "minSnapshotHistoryWindowInSeconds", int32(window.Seconds()))))
 		}
 	}
 	keep(0)
@@ -344,15 +347,15 @@ func TestUpdatesOlderThanAnySnapshot(t *testing.T) {
 		return changes
 	}
 	add := func(f *fixture, filter bson.D) {
-		f.okay(f.admin.Collection("accounts").UpdateMany(f.ctx, filter, doc("$inc", doc("balance", 1, "extra.n", 1))))
+		f.okay(f.admin.Collection("accounts").UpdateMany(f.ctx, filter, store.Doc("$inc", store.Doc("balance", 1, "extra.n", 1))))
 	}
 	twiceUpdated := func(t *testing.T, everyVersion bool) (*fixture, side.Position) {
 		f := newFixture(t, c, cards("accounts"))
 		f.table.EveryVersion = everyVersion
 		f.live().okay(f.admin.Collection("accounts").InsertOne(f.ctx, cardDocument(1)))
 		start := f.head()
-		add(f, doc())
-		add(f, doc())
+		add(f, store.Doc())
+		add(f, store.Doc())
 		f.wantLogged(age(f, start), card(1, 1, "x", 1), card(1, 2, "x", 2))
 		return f, start
 	}
@@ -366,10 +369,10 @@ func TestUpdatesOlderThanAnySnapshot(t *testing.T) {
 		}
 		f.okay(accounts.InsertMany(f.ctx, documents))
 		for every := 1; every < 6; every++ {
-			add(f, doc("_id", doc("$mod", bson.A{every, 0})))
-			f.okay(accounts.UpdateMany(f.ctx, doc("_id", doc("$mod", bson.A{every + 2, 1})), doc("$inc", doc("balance", 10))))
-			f.okay(accounts.ReplaceOne(f.ctx, doc("_id", every), doc("balance", int64(100), "note", "replaced", "extra", doc("n", 0))))
-			f.okay(accounts.DeleteOne(f.ctx, doc("_id", 10*every)))
+			add(f, store.Doc("_id", store.Doc("$mod", bson.A{every, 0})))
+			f.okay(accounts.UpdateMany(f.ctx, store.Doc("_id", store.Doc("$mod", bson.A{every + 2, 1})), store.Doc("$inc", store.Doc("balance", 10))))
+			f.okay(accounts.ReplaceOne(f.ctx, store.Doc("_id", every), store.Doc("balance", int64(100), "note", "replaced", "extra", store.Doc("n", 0))))
+			f.okay(accounts.DeleteOne(f.ctx, store.Doc("_id", 10*every)))
 		}
 		exact := age(f, start)
 		for _, maxKeys := range []int{0, 100} {
@@ -392,7 +395,7 @@ func TestUpdatesOlderThanAnySnapshot(t *testing.T) {
 		f.live().okay(f.admin.Collection("accounts").InsertOne(f.ctx, accountDocument(1)))
 		start := f.head()
 		for range 2 {
-			f.okay(f.admin.Collection("accounts").UpdateByID(f.ctx, 1, doc("$inc", doc("balance", 1))))
+			f.okay(f.admin.Collection("accounts").UpdateByID(f.ctx, 1, store.Doc("$inc", store.Doc("balance", 1))))
 		}
 		age(f, start)
 		f.wantLoggedOver(account(1, 0, "x"), f.changesSince(start), account(1, 1, "x"), account(1, 2, "x"))

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -17,14 +19,14 @@ import (
 
 // keepIntruders moves to the kept shelf the collections in a copy's way, and leaves placeholders, unless the migration has been prepared here.
 func (s *Side) keepIntruders(ctx context.Context) error {
-	catalog, err := s.catalog(ctx)
+	catalog, err := s.Catalog(ctx)
 	if err != nil {
 		return err
 	}
 	var mu sync.Mutex
-	var intruders []catalogEntry
-	if err := inParallel(ctx, s.config.Tables, func(ctx context.Context, t *record.Table) error {
-		found, err := s.intrudes(ctx, s.collectionOf(t), catalog[t.Collection])
+	var intruders []store.CatalogEntry
+	if err := store.InParallel(ctx, s.Config.Tables, func(ctx context.Context, t *record.Table) error {
+		found, err := s.intrudes(ctx, s.CollectionOf(t), catalog[t.Collection])
 		mu.Lock()
 		defer mu.Unlock()
 		if found {
@@ -35,46 +37,46 @@ func (s *Side) keepIntruders(ctx context.Context) error {
 		return err
 	}
 	// These come last, so what was found is from before any copy. After a finish there may be no state to say so.
-	v, err := s.view(ctx)
-	if err != nil || v.Migration == s.config.Migration && (v.Prepared || v.Ended) || slices.Contains(v.Past, s.config.Migration) {
+	v, err := s.View(ctx)
+	if err != nil || v.Migration == s.Config.Migration && (v.Prepared || v.Ended) || slices.Contains(v.Past, s.Config.Migration) {
 		return err
 	}
-	if s.config.Confirm != nil {
-		if err := s.config.Confirm(ctx); err != nil {
+	if s.Config.Confirm != nil {
+		if err := s.Config.Confirm(ctx); err != nil {
 			return err
 		}
 	}
-	return inParallel(ctx, intruders, func(ctx context.Context, c catalogEntry) error {
-		if v.Migration != s.config.Migration && slices.Contains(v.closed(), c.Name) {
+	return store.InParallel(ctx, intruders, func(ctx context.Context, c store.CatalogEntry) error {
+		if v.Migration != s.Config.Migration && slices.Contains(v.Closed(), c.Name) {
 			return nil // another migration's fence covers it
 		}
-		if err := s.moveTo(ctx, keptShelf, c); err != nil {
+		if err := s.MoveTo(ctx, shape.KeptShelf, c); err != nil {
 			return err
 		}
-		return s.createPlaceholder(ctx, c.Name, placeholderText)
+		return s.CreatePlaceholder(ctx, c.Name, shape.PlaceholderText)
 	})
 }
 
 // intrudes looks only for documents at a start, whose check has refused the rest.
-func (s *Side) intrudes(ctx context.Context, c *collection, entry catalogEntry) (bool, error) {
+func (s *Side) intrudes(ctx context.Context, c *store.Collection, entry store.CatalogEntry) (bool, error) {
 	if entry.Type != "collection" {
 		return false, nil
-	} else if !s.config.Restored {
-		return c.holdsRows(ctx)
+	} else if !s.Config.Restored {
+		return shape.HoldsRows(ctx, c)
 	}
-	fault, err := s.obstacle(ctx, c, entry)
-	return fault != "" || entry.obstacle() != "", err
+	fault, err := s.Obstacle(ctx, c, entry)
+	return fault != "" || shape.Obstacle(entry) != "", err
 }
 
 // keptWarnings tells of the collections that only the operator drops.
 func (s *Side) keptWarnings(ctx context.Context) ([]side.Problem, error) {
-	catalog, err := s.catalog(ctx)
+	catalog, err := s.Catalog(ctx)
 	var warnings []side.Problem
 	for _, name := range slices.Sorted(maps.Keys(catalog)) {
-		if strings.HasPrefix(name, string(keptShelf)) {
+		if strings.HasPrefix(name, string(shape.KeptShelf)) {
 			warnings = append(warnings, side.Problem{
 				Text: fmt.Sprintf("collection %q was renamed to make room for a copy or as its table left a migration, and may hold documents that exist nowhere else", name),
-				Fix:  fmt.Sprintf("take from it what you need, and run %s.getCollection(%q).drop()", s.shellDB(), name), Warning: true,
+				Fix:  fmt.Sprintf("take from it what you need, and run %s.getCollection(%q).drop()", s.ShellDB(), name), Warning: true,
 			})
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
+	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
@@ -14,12 +16,12 @@ func TestOthersDocumentsAreKeptFromTheCopy(t *testing.T) {
 	runAll(t, map[string]func(*testing.T, *mongotest.Cluster){
 		"WhenTheyComeJustAfterTheCheck": func(t *testing.T, c *mongotest.Cluster) {
 			f := newFixture(t, c)
-			v, err := f.side.view(f.ctx)
+			v, err := f.side.View(f.ctx)
 			f.ok(err)
 			f.okay(f.side.takeOver(f.ctx, v))
 			f.okay(f.entrances()[0].Collection("accounts").InsertOne(f.ctx, accountDocument(1)))
 			f.copying().copied().wantRows()
-			f.wantShelved(keptShelf, 1)
+			f.wantShelved(shape.KeptShelf, 1)
 			problems, err := f.side.Check(f.ctx)
 			f.require(err == nil && len(problems) == 1 && problems[0].Warning, "check gave %v, %v", problems, err)
 			f.wantText(errors.New(problems[0].Text), "_tidemark_kept.accounts.")
@@ -33,7 +35,7 @@ func TestOthersDocumentsAreKeptFromTheCopy(t *testing.T) {
 			f.side = f.open()
 			f.copying().copied().wantRows()
 			f.wantAccess("prepared again", f.entrances(), access.None)
-			f.wantShelved(keptShelf, 1)
+			f.wantShelved(shape.KeptShelf, 1)
 		},
 		"WhileABackupIsInAnEarlierWave": func(t *testing.T, c *mongotest.Cluster) {
 			f := newFixture(t, c, accountsAndRates()...)
@@ -43,7 +45,7 @@ func TestOthersDocumentsAreKeptFromTheCopy(t *testing.T) {
 			f.config.Restored = true
 			f.nextWave("second", accountsTable).wantText(f.side.Prepare(f.ctx), "in another migration")
 			f.wantPlaceholder("beside the earlier wave", f.entrances()...)
-			f.wantShelved(keptShelf, 1)
+			f.wantShelved(shape.KeptShelf, 1)
 		},
 		"ButNotByALateCall": func(t *testing.T, c *mongotest.Cluster) {
 			f := newFixture(t, c).live()
@@ -53,7 +55,7 @@ func TestOthersDocumentsAreKeptFromTheCopy(t *testing.T) {
 			f.ok(f.side.Retire(f.ctx, true))
 			f.config.Confirm = func(context.Context) error { return side.ErrNotPrepared }
 			f.require(f.open().Prepare(f.ctx) != nil, "a late Prepare was not refused")
-			f.okay(f.entrances()[0].Collection("accounts").FindOne(f.ctx, doc()).Raw())
+			f.okay(f.entrances()[0].Collection("accounts").FindOne(f.ctx, store.Doc()).Raw())
 		},
 	})
 }

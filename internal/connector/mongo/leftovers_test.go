@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
@@ -22,7 +23,7 @@ func TestNoTransactionIsLeft(t *testing.T) {
 
 func (f *fixture) wantNoTransaction() {
 	f.Helper()
-	open, err := call.Operations(f.ctx, f.cluster.Admin.Database("admin"), false, f.side.sessions.Open())
+	open, err := call.Operations(f.ctx, f.cluster.Admin.Database("admin"), false, f.side.Sessions.Open())
 	f.require(err == nil && len(open) == 0, "%d transactions are open (%v)", len(open), err)
 }
 
@@ -31,9 +32,9 @@ func abortEndsEveryTransaction(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c).copying()
 	for round := range 5 { // a slow barrier evicts it too, by chance
 		wake := f.abandon(func(ctx context.Context) error {
-			_, err := f.side.readView(ctx)
+			_, err := f.side.ReadView(ctx)
 			if err == nil && round == 0 { // and it is in the way of the copy's rename
-				_, err = f.side.collectionOf(f.table).Entries(ctx, []record.Key{f.key(1)})
+				_, err = f.side.CollectionOf(f.table).Entries(ctx, []record.Key{f.key(1)})
 			}
 			return err
 		})
@@ -46,9 +47,9 @@ func abortEndsEveryTransaction(t *testing.T, c *mongotest.Cluster) {
 func canceledCallsEndTheirTransactions(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c).copying()
 	ctx, cancel := context.WithCancel(f.ctx)
-	_, err := f.side.sessions.Transact(ctx, forMigration, func(ctx context.Context) error {
+	_, err := f.side.Sessions.Transact(ctx, store.ForMigration, func(ctx context.Context) error {
 		defer cancel()
-		_, err := f.side.readView(ctx)
+		_, err := f.side.ReadView(ctx)
 		return err
 	})
 	f.require(err != nil, "a canceled transaction committed")
@@ -69,8 +70,8 @@ func closeEndsTransactions(t *testing.T, c *mongotest.Cluster) {
 	var calls sync.WaitGroup
 	begun := make(chan error)
 	calls.Go(func() {
-		_, _ = worker.sessions.Transact(ctx, forMigration, func(inside context.Context) error {
-			_, err := worker.readView(inside)
+		_, _ = worker.Sessions.Transact(ctx, store.ForMigration, func(inside context.Context) error {
+			_, err := worker.ReadView(inside)
 			begun <- err
 			<-ctx.Done()
 			time.Sleep(50 * time.Millisecond)

@@ -9,6 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
+	"github.com/tidemark/tidemark/internal/connector/mongo/fence"
+	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -17,26 +20,24 @@ import (
 // post-images turned on just before a switch, at about a millisecond each.
 const imagesBeforeSwitch = 32
 
-var errOtherMigration = errors.New("the database is in another migration")
-
 // Prepare records the migration, makes the collections and closes them to the application.
 func (s *Side) Prepare(ctx context.Context) error {
-	v, err := s.view(ctx)
+	v, err := s.View(ctx)
 	if err != nil {
 		return err
 	}
-	if v.Migration == s.config.Migration && v.Prepared {
-		return v.in(s.config.Migration)
+	if v.Migration == s.Config.Migration && v.Prepared {
+		return v.In(s.Config.Migration)
 	}
-	if v.Migration != s.config.Migration && v.Ended {
-		if err := s.fence.completeAbort(ctx, &v.state); err != nil {
+	if v.Migration != s.Config.Migration && v.Ended {
+		if err := s.CompleteAbort(ctx, &v.State); err != nil {
 			return err
 		}
-		if v, err = s.view(ctx); err != nil {
+		if v, err = s.View(ctx); err != nil {
 			return err
 		}
 	}
-	if s.config.Restored {
+	if s.Config.Restored {
 		if err := s.keepIntruders(ctx); err != nil {
 			return err
 		}
@@ -46,24 +47,24 @@ func (s *Side) Prepare(ctx context.Context) error {
 		return err
 	}
 	var making errgroup.Group // each shards a collection, which takes a third of a second
-	making.Go(func() error { return s.guards.Create(ctx) })
-	making.Go(func() error { return s.enrol(ctx, st, s.config.Tables) })
+	making.Go(func() error { return s.Guards.Create(ctx) })
+	making.Go(func() error { return s.enrol(ctx, st, s.Config.Tables) })
 	if err := making.Wait(); err != nil {
 		return err
 	}
-	if err := s.fence.fitBlock(ctx, st); err != nil {
+	if err := s.FitBlock(ctx, st); err != nil {
 		return err
 	}
-	_, err = s.changeState(ctx, func(st *state) error {
+	_, err = s.ChangeState(ctx, func(st *store.State) error {
 		st.Prepared = true
-		return st.in(s.config.Migration)
+		return st.In(s.Config.Migration)
 	})
 	return err
 }
 
 // takeOver stores the state of this migration in place of the one that v shows.
-func (s *Side) takeOver(ctx context.Context, v *view) (*state, error) {
-	if v.Migration != s.config.Migration {
+func (s *Side) takeOver(ctx context.Context, v *store.View) (*store.State, error) {
+	if v.Migration != s.Config.Migration {
 		if err := s.passes(ctx, s.Check); err != nil {
 			return nil, err
 		}
@@ -71,33 +72,33 @@ func (s *Side) takeOver(ctx context.Context, v *view) (*state, error) {
 	var err error
 	if v.Revision == 0 {
 		err = s.createState(ctx)
-	} else if v.Migration != s.config.Migration {
+	} else if v.Migration != s.Config.Migration {
 		err = s.readyToSucceed(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return s.changeState(ctx, func(st *state) error {
-		if st.Revision == 0 || st.Migration != s.config.Migration && st.Revision != v.Revision {
-			return errOtherMigration // what Check saw is no longer so
+	return s.ChangeState(ctx, func(st *store.State) error {
+		if st.Revision == 0 || st.Migration != s.Config.Migration && st.Revision != v.Revision {
+			return store.ErrOtherMigration // what Check saw is no longer so
 		}
 		return s.begin(st)
 	})
 }
 
 // begin makes the state this migration's, unless it is already.
-func (s *Side) begin(st *state) error {
+func (s *Side) begin(st *store.State) error {
 	switch {
-	case st.Revision > 0 && st.Migration == s.config.Migration:
-		return st.in(s.config.Migration)
-	case slices.Contains(st.Past, s.config.Migration):
+	case st.Revision > 0 && st.Migration == s.Config.Migration:
+		return st.In(s.Config.Migration)
+	case slices.Contains(st.Past, s.Config.Migration):
 		return errors.New("the database has left this migration")
 	case st.Revision > 0 && !st.Ended:
-		return errOtherMigration
+		return store.ErrOtherMigration
 	}
-	next := state{Migration: s.config.Migration, Step: side.Standby, Plan: int64(s.config.PlanRevision), PlanAlone: int64(s.config.PlanRevision)}
+	next := store.State{Migration: s.Config.Migration, Step: side.Standby, Plan: int64(s.Config.PlanRevision), PlanAlone: int64(s.Config.PlanRevision)}
 	next.Block, next.Asked = st.Block, true
-	next.Block.Standing = s.config.GatewayFence
+	next.Block.Standing = s.Config.GatewayFence
 	if st.Revision > 0 {
 		next.Past = slices.Concat(st.Past, []string{st.Migration})
 	}
@@ -107,8 +108,8 @@ func (s *Side) begin(st *state) error {
 	return nil
 }
 
-func (s *Side) claim(st *state) {
-	for name := range s.tables {
+func (s *Side) claim(st *store.State) {
+	for name := range s.Tables {
 		st.Collections = append(st.Collections, name)
 	}
 	slices.Sort(st.Collections)
@@ -116,11 +117,11 @@ func (s *Side) claim(st *state) {
 }
 
 // enrol makes the tables' collections and brings them under the fence.
-func (s *Side) enrol(ctx context.Context, st *state, tables []*record.Table) error {
-	if _, err := s.fence.fenceUsers(ctx, st); err != nil {
+func (s *Side) enrol(ctx context.Context, st *store.State, tables []*record.Table) error {
+	if _, err := s.FenceUsers(ctx, st); err != nil {
 		return err
 	}
-	if err := s.routers.Refresh(ctx); err != nil {
+	if err := s.Routers.Refresh(ctx); err != nil {
 		return err
 	}
 	if !st.Prepared {
@@ -129,11 +130,11 @@ func (s *Side) enrol(ctx context.Context, st *state, tables []*record.Table) err
 		}
 	}
 	if st.Step == side.Standby {
-		if err := s.dropPlaceholders(ctx); err != nil {
+		if err := s.DropPlaceholders(ctx); err != nil {
 			return err
 		}
 	}
-	return s.createCollections(ctx, tables)
+	return s.CreateCollections(ctx, tables)
 }
 
 // Rehearse checks the rights and the routers, and tries a transaction and the
@@ -145,18 +146,18 @@ func (s *Side) Rehearse(ctx context.Context) error {
 	if err := s.passes(ctx, s.dataProblems); err != nil {
 		return err
 	}
-	if err := s.fence.keeping(ctx, s.fence.keepUsers); err != nil {
+	if err := s.Keeping(ctx, s.KeepUsers); err != nil {
 		return err
 	}
-	now, err := s.withTicket(ctx, ticketed{
-		admit: func(v *view) error { return v.in(s.config.Migration) },
-		work:  func(context.Context) error { return nil },
+	now, err := s.WithTicket(ctx, store.Ticketed{
+		Admit: func(v *store.View) error { return v.In(s.Config.Migration) },
+		Work:  func(context.Context) error { return nil },
 	})
 	if err != nil {
 		return err
 	}
-	if s.sharded() || len(s.tables) > imagesBeforeSwitch {
-		if err := s.setImages(ctx, true); err != nil {
+	if s.Sharded() || len(s.Tables) > imagesBeforeSwitch {
+		if err := s.SetImages(ctx, true); err != nil {
 			return err
 		}
 	}
@@ -170,24 +171,24 @@ func (s *Side) Rehearse(ctx context.Context) error {
 // ReadyToSeal restores the rules, makes the gateway's locks, raises the shutters, and turns post-images and validators on. That waits for every transaction on a
 // collection, a reader's too, and so must not be left to the pause.
 func (s *Side) ReadyToSeal(ctx context.Context) error {
-	v, err := s.currentView(ctx, scope{})
+	v, err := s.CurrentView(ctx, store.Scope{})
 	if err == nil {
-		err = s.fence.shelveLeft(ctx)
+		err = s.ShelveLeft(ctx)
 	}
-	if err == nil && v.Bypass && s.fence.wantsShut(&v.state) {
-		err = s.fence.refuseStaleConfig(ctx)
+	if err == nil && v.Bypass && s.WantsShut(&v.State) {
+		err = s.RefuseStaleConfig(ctx)
 	}
-	if err == nil && !v.wantsBlock() { // If Tidemark has lost the right to lift it, the opening would fail after the decision.
-		err = s.fence.unblock(ctx, &v.state)
+	if err == nil && !fence.WantsBlock(&v.State) { // If Tidemark has lost the right to lift it, the opening would fail after the decision.
+		err = s.Unblock(ctx, &v.State)
 	}
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(s.fence.refuseOthersBlock(ctx, &v.state), s.refuseResharded(ctx), s.refuseOwnValidators(ctx), s.RestoreRules(ctx), s.locks.Create(ctx)); err != nil {
+	if err := errors.Join(s.RefuseOthersBlock(ctx, &v.State), s.RefuseResharded(ctx), s.RefuseOwnValidators(ctx), s.RestoreRules(ctx), s.Locks.Create(ctx)); err != nil {
 		return err
 	}
 	if err := s.ajar(ctx, func() error {
-		return errors.Join(s.setImages(ctx, true), s.setValidators(ctx, refusesUnfit, s.tables))
+		return errors.Join(s.SetImages(ctx, true), s.SetValidators(ctx, store.RefusesUnfit, s.Tables))
 	}); err != nil {
 		return fmt.Errorf("turn on post-images and validators, which waits for every open transaction on the collections: %w", err)
 	}
@@ -196,7 +197,7 @@ func (s *Side) ReadyToSeal(ctx context.Context) error {
 
 // Retire ends the migration.
 func (s *Side) Retire(ctx context.Context, live bool) error {
-	if err := errors.Join(s.fence.liftForgotten(ctx), s.shutOut(ctx)); err != nil {
+	if err := errors.Join(s.LiftForgotten(ctx), s.shutOut(ctx)); err != nil {
 		return err
 	}
 	st, err := s.end(ctx, live)
@@ -204,33 +205,33 @@ func (s *Side) Retire(ctx context.Context, live bool) error {
 		err = s.cleanUp(ctx, st)
 	}
 	if err != nil {
-		return ignoringErr(err, errOtherMigration)
+		return store.IgnoringErr(err, store.ErrOtherMigration)
 	}
-	if err := s.sessions.EndAll(ctx, access.Grace); err != nil || !st.released() {
+	if err := s.Sessions.EndAll(ctx, access.Grace); err != nil || !st.HasReleased() {
 		return err
 	}
 	return s.dropState(ctx)
 }
 
 // end stores that the migration has ended, and how.
-func (s *Side) end(ctx context.Context, live bool) (*state, error) {
-	v, err := s.view(ctx)
+func (s *Side) end(ctx context.Context, live bool) (*store.State, error) {
+	v, err := s.View(ctx)
 	if err != nil {
 		return nil, err
 	}
-	catalog, err := s.catalog(ctx)
+	catalog, err := s.Catalog(ctx)
 	leavesCopy := true
-	if err == nil && s.config.NeverRan && !slices.ContainsFunc(s.config.Tables, func(t *record.Table) bool {
-		return catalog[t.Collection].placeholder() || v.hadCopy(catalog, t.Collection)
+	if err == nil && s.Config.NeverRan && !slices.ContainsFunc(s.Config.Tables, func(t *record.Table) bool {
+		return shape.Placeholder(catalog[t.Collection]) || shape.HadCopy(&v.State, catalog, t.Collection)
 	}) {
 		leavesCopy, err = s.holdsRows(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return s.changeState(ctx, func(st *state) error {
-		if st.Revision == 0 || st.Migration != s.config.Migration {
-			return errOtherMigration
+	return s.ChangeState(ctx, func(st *store.State) error {
+		if st.Revision == 0 || st.Migration != s.Config.Migration {
+			return store.ErrOtherMigration
 		}
 		switch {
 		case st.Ended:
@@ -238,7 +239,7 @@ func (s *Side) end(ctx context.Context, live bool) (*state, error) {
 			st.Step = side.Live
 		case leavesCopy:
 			st.Step = side.Retired
-			s.noteCopies(st, catalog)
+			s.NoteCopies(st, catalog)
 		default:
 			st.Step, st.Collections = side.Live, nil
 		}
@@ -248,38 +249,38 @@ func (s *Side) end(ctx context.Context, live bool) (*state, error) {
 }
 
 // cleanUp leaves the users their own roles, and the collections open if the side is live, and otherwise shelved.
-func (s *Side) cleanUp(ctx context.Context, st *state) error {
-	if err := s.barrier(ctx, access.Grace); err != nil {
+func (s *Side) cleanUp(ctx context.Context, st *store.State) error {
+	if err := s.Barrier(ctx, access.Grace); err != nil {
 		return err
 	}
-	if err := s.fence.unblock(ctx, st); err != nil {
+	if err := s.Unblock(ctx, st); err != nil {
 		return err
 	}
-	live := st.released() && len(st.Collections) > 0
-	if !st.released() && !st.Shelved {
-		if err := s.fence.restrict(ctx, st); err != nil {
+	live := st.HasReleased() && len(st.Collections) > 0
+	if !st.HasReleased() && !st.Shelved {
+		if err := s.Restrict(ctx, st); err != nil {
 			return err
 		}
 		if err := s.tidy(ctx, false); err != nil {
 			return err
 		}
 	}
-	if err := s.dropSpentCopies(ctx, st); err != nil {
+	if err := s.DropSpentCopies(ctx, st); err != nil {
 		return err
 	}
-	if err := s.fence.completeAbort(ctx, st); err != nil {
+	if err := s.CompleteAbort(ctx, st); err != nil {
 		return err
 	}
-	if err := s.fence.access(st).Release(ctx); err != nil {
+	if err := s.Access(st).Release(ctx); err != nil {
 		return err
 	}
-	if st.released() {
+	if st.HasReleased() {
 		if err := errors.Join(s.tidy(ctx, live), s.tidyDeparted(ctx, st)); err != nil {
 			return err
 		}
 	}
 	if live {
-		if err := inParallel(ctx, s.config.Tables, s.removeRetired); err != nil {
+		if err := store.InParallel(ctx, s.Config.Tables, s.removeRetired); err != nil {
 			return err
 		}
 	}
@@ -288,44 +289,44 @@ func (s *Side) cleanUp(ctx context.Context, st *state) error {
 
 // tidy removes the markers, the post-image setting, and what of the validators no live collection's indexes need.
 func (s *Side) tidy(ctx context.Context, live bool) error {
-	admit := func(v *view) error {
-		if v.Migration != s.config.Migration {
-			return errOtherMigration
+	admit := func(v *store.View) error {
+		if v.Migration != s.Config.Migration {
+			return store.ErrOtherMigration
 		}
 		return nil
 	}
-	catalog, err := s.catalog(ctx)
+	catalog, err := s.Catalog(ctx)
 	if err != nil {
 		return err
 	}
-	if err := inParallel(ctx, s.config.Tables, func(ctx context.Context, t *record.Table) error {
-		if catalog[t.Collection].placeholder() {
+	if err := store.InParallel(ctx, s.Config.Tables, func(ctx context.Context, t *record.Table) error {
+		if shape.Placeholder(catalog[t.Collection]) {
 			return nil
 		}
 		// With no tickets left, another call has done all this.
-		return ignoringErr(s.removeMarks(ctx, s.collectionOf(t), admit), side.ErrNotPrepared)
+		return store.IgnoringErr(s.RemoveMarks(ctx, s.CollectionOf(t), admit), side.ErrNotPrepared)
 	}); err != nil {
 		return err
 	}
-	level := map[bool]vigilance{true: refusesSpellings, false: refusesNothing}[live]
-	return errors.Join(s.setImages(ctx, false), s.fence.fitShutters(ctx), s.setValidators(ctx, level, s.tables))
+	level := map[bool]store.Vigilance{true: store.RefusesSpellings, false: store.RefusesNothing}[live]
+	return errors.Join(s.SetImages(ctx, false), s.FitShutters(ctx), s.SetValidators(ctx, level, s.Tables))
 }
 
 // removeControl removes the control documents, and locks that are idle or quick to make.
 func (s *Side) removeControl(ctx context.Context, live bool) error {
-	return s.unblocked(ctx, abandonedAfter, func() error {
-		_, err := s.control.DeleteMany(ctx, doc("_id", under(s.config.Migration+"/")))
+	return s.Unblocked(ctx, store.AbandonedAfter, func() error {
+		_, err := s.Control.DeleteMany(ctx, store.Doc("_id", store.Under(s.Config.Migration+"/")))
 		if err == nil {
-			err = s.dropClaims(ctx, live)
+			err = s.DropClaims(ctx, live)
 		}
 		if err != nil {
 			return err
 		}
 		// The gateway goes on writing, and a sharded cluster makes no collection while a config server is behind.
-		if s.sharded() && (live || len(s.config.MovedUsers) > 0) {
-			return s.guards.Drop(ctx)
+		if s.Sharded() && (live || len(s.Config.MovedUsers) > 0) {
+			return s.Guards.Drop(ctx)
 		}
-		return errors.Join(s.guards.Drop(ctx), s.locks.Drop(ctx))
+		return errors.Join(s.Guards.Drop(ctx), s.Locks.Drop(ctx))
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
@@ -62,7 +63,7 @@ func TestInterruptedReleaseTakesNoLentRole(t *testing.T) {
 	t.Parallel()
 	c := mongotest.New(t, mongotest.Options{CacheGiB: 0.25, Args: []string{"--setParameter", "enableTestCommands=1"}})
 	failDrops := func(f *fixture, mode any) {
-		f.okay(c.Sets[0].Members[0].Run(f.ctx, doc("configureFailPoint", "failCommand", "mode", mode, "data", doc("failCommands", bson.A{"dropRole"}, "errorCode", 8))))
+		f.okay(c.Sets[0].Members[0].Run(f.ctx, store.Doc("configureFailPoint", "failCommand", "mode", mode, "data", store.Doc("failCommands", bson.A{"dropRole"}, "errorCode", 8))))
 	}
 	for _, drops := range []int{1, 16, 25} {
 		f := newFixture(t, c)
@@ -73,7 +74,7 @@ func TestInterruptedReleaseTakesNoLentRole(t *testing.T) {
 		}
 		f.run(f.admin, "createUser", "clerk", "pwd", "x", "roles", roles)
 		f.live().keep()
-		failDrops(f, doc("skip", drops))
+		failDrops(f, store.Doc("skip", drops))
 		f.require(f.side.Retire(f.ctx, true) != nil, "the release was not cut off")
 		failDrops(f, "off")
 		f.ok(f.side.Retire(f.ctx, true))
@@ -91,9 +92,9 @@ func freezeEndsLoans(t *testing.T, c *mongotest.Cluster) {
 	// A deposed leader is paused between each look at the fence and its next command, in turn.
 	for pauseAt, paused := 1, true; paused; pauseAt++ {
 		f.moveFence(side.Sealed, side.Live)
-		v, err := f.side.view(f.ctx)
+		v, err := f.side.View(f.ctx)
 		f.ok(err)
-		late, looks := f.side.fence.access(&v.state).(access.Fence), 0
+		late, looks := f.side.Access(&v.State).(access.Fence), 0
 		for _, look := range []*func(context.Context) error{&late.Confirm, &late.ConfirmLoan} {
 			confirm := *look
 			*look = func(ctx context.Context) error {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -14,7 +15,7 @@ func TestGatewayMakesNoCollectionAfterAMigrationEnds(t *testing.T) {
 	t.Parallel()
 	c := mongotest.New(t, mongotest.Options{Shards: 1, CacheGiB: 0.25})
 	f := newFixture(t, c).live()
-	f.ok(f.side.locks.Create(f.ctx)) // as ReadyToSeal does
+	f.ok(f.side.Locks.Create(f.ctx)) // as ReadyToSeal does
 	f.ok(f.side.Retire(f.ctx, true))
 	f.config.Migration, f.attempt = "", 0
 	f.side = f.open()
@@ -26,10 +27,10 @@ func TestGatewayMakesNoCollectionAfterAMigrationEnds(t *testing.T) {
 }
 
 func (f *fixture) writeWithoutANewCollection() error {
-	before, err := f.admin.ListCollectionNames(f.ctx, doc())
+	before, err := f.admin.ListCollectionNames(f.ctx, store.Doc())
 	f.ok(err)
 	f.ok(f.execute(f.op(record.Put, 1, account(1, 0, ""))).Err)
-	made, err := f.admin.ListCollectionNames(f.ctx, doc("name", doc("$nin", before)))
+	made, err := f.admin.ListCollectionNames(f.ctx, store.Doc("name", store.Doc("$nin", before)))
 	f.ok(err)
 	if len(made) > 0 {
 		return fmt.Errorf("the write had to make %v", made)

@@ -8,6 +8,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
@@ -20,16 +21,16 @@ func changeGivesWayToALateTransaction(f *fixture) {
 	db := f.live().entrances()[0]
 	report, altered := f.begin(db), make(chan error, 1)
 	// The report begins once Tidemark has found the collection quiet.
-	read := sync.OnceValues(func() (int64, error) { return db.Collection("accounts").CountDocuments(report, doc()) })
+	read := sync.OnceValues(func() (int64, error) { return db.Collection("accounts").CountDocuments(report, store.Doc()) })
 	go func() {
-		altered <- f.side.modify(f.ctx, []string{"accounts"}, func(ctx context.Context, name string) (err error) {
+		altered <- f.side.Modify(f.ctx, []string{"accounts"}, func(ctx context.Context, name string) (err error) {
 			if _, err = read(); err == nil {
-				_, err = durably(ctx, f.side.db, doc("collMod", name, "validator", doc("_id", doc("$gt", 0))))
+				_, err = store.Durably(ctx, f.side.DB, store.Doc("collMod", name, "validator", store.Doc("_id", store.Doc("$gt", 0))))
 			}
 			return err
 		})
 	}()
-	f.awaitOperation(doc("waitingForLock", true, "ns", f.side.namespaces()))
+	f.awaitOperation(store.Doc("waitingForLock", true, "ns", f.side.Namespaces()))
 	for id := range int64(3) {
 		ctx, cancel := context.WithTimeout(f.ctx, 30*time.Second)
 		_, err := db.Collection("accounts").InsertOne(ctx, accountDocument(id+1))
@@ -39,7 +40,7 @@ func changeGivesWayToALateTransaction(f *fixture) {
 	f.ok(mongo.SessionFromContext(report).CommitTransaction(f.ctx))
 	f.ok(<-altered)
 	_, err := db.Collection("accounts").InsertOne(f.ctx, accountDocument(-1))
-	f.require(hasCode(err, codeValidationFailed), "after the change, an insert that breaks it gave %v", err)
+	f.require(store.HasCode(err, codeValidationFailed), "after the change, an insert that breaks it gave %v", err)
 }
 
 func TestOpeningUnderTheGatewayAsFenceEndsOnlyTheReportInItsWay(t *testing.T) {
@@ -51,7 +52,7 @@ func TestOpeningUnderTheGatewayAsFenceEndsOnlyTheReportInItsWay(t *testing.T) {
 	commitElsewhere := f.inserted(db, "audit", 1)
 	f.moveFence(side.Frozen)
 	f.wantShut("frozen", true)
-	f.okay(db.Collection("accounts").CountDocuments(f.begin(db), doc()))
+	f.okay(db.Collection("accounts").CountDocuments(f.begin(db), store.Doc()))
 	ctx, cancel := context.WithTimeout(f.ctx, 25*time.Second)
 	defer cancel()
 	f.okay(f.side.MoveFence(ctx, 0, side.Fence{Attempt: f.attempt, Step: side.Live}))

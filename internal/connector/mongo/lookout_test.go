@@ -11,6 +11,8 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/connector/mongo/fence"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
@@ -46,7 +48,7 @@ func lookoutFindsAWrite(t *testing.T, c *mongotest.Cluster) {
 	f.config.GatewayFence = true
 	f.side = f.open()
 	report := f.live().watchedFreeze(func() { f.pay() })
-	f.okay(f.entrances()[0].Collection("accounts").DeleteOne(f.ctx, doc("_id", 1)))
+	f.okay(f.entrances()[0].Collection("accounts").DeleteOne(f.ctx, store.Doc("_id", 1)))
 	f.wantText(report(), `collection "accounts" was written after the freeze`)
 }
 
@@ -55,7 +57,7 @@ func lookoutFindsANewcomer(t *testing.T, c *mongotest.Cluster) {
 	f.watchedFreeze(func() {})
 	f.addUser(f.database.Name, "newcomer", "readWrite")
 	// The report gives the listing less time than a busy machine may need.
-	f.wantText(f.side.fence.keeping(f.ctx, f.side.refuseNewcomers), "newcomer@")
+	f.wantText(f.side.Keeping(f.ctx, f.side.RefuseNewcomers), "newcomer@")
 }
 
 func lookoutPassesOrdinaryWork(t *testing.T, c *mongotest.Cluster) {
@@ -67,9 +69,9 @@ func lookoutPassesOrdinaryWork(t *testing.T, c *mongotest.Cluster) {
 		f.pay()
 	})
 	f.addUser(f.database.Name, "reader", "read")
-	f.okay(f.entrances()[0].Collection("audit").InsertOne(f.ctx, doc()))
+	f.okay(f.entrances()[0].Collection("audit").InsertOne(f.ctx, store.Doc()))
 	f.moveFence(side.Closed)
-	f.ok(errors.Join(report(), f.side.fence.keeping(f.ctx, f.side.refuseNewcomers)))
+	f.ok(errors.Join(report(), f.side.Keeping(f.ctx, f.side.RefuseNewcomers)))
 }
 
 func TestLookoutGoesOnWithoutTheConfigServers(t *testing.T) {
@@ -89,8 +91,8 @@ func TestRollbackWaitsForAConfigSecondaryThatIsBehind(t *testing.T) {
 	ready := func() error { return f.side.ReadyToFreeze(f.ctx) }
 	f.ok(persist(f.ctx, ready))
 	behind := f.onlyConfigSecondary()
-	for _, wayOn := range []func(){func() { f.okay(behind.Run(f.ctx, doc("fsyncUnlock", 1))) }, behind.Kill} {
-		f.okay(behind.Run(f.ctx, doc("fsync", 1, "lock", true)))
+	for _, wayOn := range []func(){func() { f.okay(behind.Run(f.ctx, store.Doc("fsyncUnlock", 1))) }, behind.Kill} {
+		f.okay(behind.Run(f.ctx, store.Doc("fsync", 1, "lock", true)))
 		// The routers take a moment to hear which members there are.
 		var refusal error
 		f.ok(retry.Until(f.ctx, func() (bool, error) { refusal = ready(); return refusal != nil, nil }))
@@ -110,16 +112,16 @@ func TestCutoverAfterARollbackGoesAheadBesideAConfigSecondaryThatIsBehind(t *tes
 	// A router that has a collection's chunks to look up waits for that member by itself.
 	for _, router := range f.cluster.Routers {
 		db := f.connect(f.database.URLThrough(mongotest.Migrator, router))
-		names, err := db.ListCollectionNames(f.ctx, doc())
+		names, err := db.ListCollectionNames(f.ctx, store.Doc())
 		f.ok(err)
 		for _, name := range names {
-			f.okay(db.Collection(name).CountDocuments(f.ctx, doc()))
+			f.okay(db.Collection(name).CountDocuments(f.ctx, store.Doc()))
 		}
 	}
 	behind := f.onlyConfigSecondary()
 	lock := func() {
-		f.okay(behind.Run(f.ctx, doc("fsync", 1, "lock", true)))
-		f.ok(retry.Until(f.ctx, func() (bool, error) { return f.side.fence.refuseStaleConfig(f.ctx) != nil, nil }))
+		f.okay(behind.Run(f.ctx, store.Doc("fsync", 1, "lock", true)))
+		f.ok(retry.Until(f.ctx, func() (bool, error) { return f.side.RefuseStaleConfig(f.ctx) != nil, nil }))
 	}
 	lock()
 	f.ok(f.side.ReadyToSeal(f.ctx))
@@ -127,7 +129,7 @@ func TestCutoverAfterARollbackGoesAheadBesideAConfigSecondaryThatIsBehind(t *tes
 	f.require(!f.blockIsOn(), "the side is live and blocked")
 
 	// Beside another collection there are shutters, so the cutover is refused, with the cause and a way on.
-	f.okay(behind.Run(f.ctx, doc("fsyncUnlock", 1)))
+	f.okay(behind.Run(f.ctx, store.Doc("fsyncUnlock", 1)))
 	withAudit(f).ok(persist(f.ctx, func() error { return f.side.ReadyToFreeze(f.ctx) }))
 	f.rolledBack().awaitShut()
 	lock()
@@ -141,13 +143,13 @@ func TestCutoverWithNothingToOpenIsNotRefusedForAConfigSecondaryThatIsBehind(t *
 	t.Parallel()
 	c := mongotest.New(t, mongotest.Options{Shards: 1, ConfigMembers: 3, CacheGiB: 0.25})
 	f := newFixture(t, c).live()
-	f.run(c.Admin.Database("admin"), "revokePrivilegesFromRole", "tidemark_"+f.database.Name, "privileges", bson.A{f.on("", bypassAction)})
-	f.ok(f.side.routers.Refresh(f.ctx))
+	f.run(c.Admin.Database("admin"), "revokePrivilegesFromRole", "tidemark_"+f.database.Name, "privileges", bson.A{f.on("", fence.BypassAction)})
+	f.ok(f.side.Routers.Refresh(f.ctx))
 	f.ok(f.side.ReadyToSeal(f.ctx)) // as its cutover would have
-	f.okay(f.rolledBack().onlyConfigSecondary().Run(f.ctx, doc("fsync", 1, "lock", true)))
-	f.ok(retry.Until(f.ctx, func() (bool, error) { return f.side.fence.refuseStaleConfig(f.ctx) != nil, nil }))
+	f.okay(f.rolledBack().onlyConfigSecondary().Run(f.ctx, store.Doc("fsync", 1, "lock", true)))
+	f.ok(retry.Until(f.ctx, func() (bool, error) { return f.side.RefuseStaleConfig(f.ctx) != nil, nil }))
 	// A router that has a collection's chunks to look up may wait for that member by itself.
-	ctx, cancel := context.WithTimeout(f.ctx, 2*catchUpTime)
+	ctx, cancel := context.WithTimeout(f.ctx, 2*fence.CatchUpTime)
 	defer cancel()
 	err := f.side.ReadyToSeal(ctx)
 	f.require(!strings.Contains(fmt.Sprint(err), "a config server is behind"), "with nothing to open, it gave %v", err)
@@ -165,7 +167,7 @@ func (f *fixture) onlyConfigSecondary() *mongotest.Process {
 // hide keeps a member's vote, and has nobody read from it.
 func (f *fixture) hide(primary, member *mongotest.Process) {
 	f.Helper()
-	reply, err := primary.Run(f.ctx, doc("replSetGetConfig", 1))
+	reply, err := primary.Run(f.ctx, store.Doc("replSetGetConfig", 1))
 	f.ok(err)
 	var stored struct {
 		Config struct {
@@ -181,5 +183,5 @@ func (f *fixture) hide(primary, member *mongotest.Process) {
 			m["hidden"], m["priority"] = true, 0
 		}
 	}
-	f.okay(primary.Run(f.ctx, doc("replSetReconfig", stored.Config)))
+	f.okay(primary.Run(f.ctx, store.Doc("replSetReconfig", stored.Config)))
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -18,7 +19,7 @@ func TestCheckAdvisesNoRoleThatAManagedUserHas(t *testing.T) {
 		{Role: "readWrite", DB: f.database.Name}, {Role: "dbAdmin", DB: f.database.Name}, {Role: "clusterMonitor", DB: "admin"}, {Role: "backup", DB: "admin"},
 	}}
 	for _, want := range []string{`give it enableSharding on "admin";`, "give it a custom role with moveCollection"} {
-		fix := f.side.rightsProblems(login, need{db: f.database.Name, actions: []string{"moveCollection"}})[0].Fix
+		fix := f.side.RightsProblems(login, store.Need{DB: f.database.Name, Actions: []string{"moveCollection"}})[0].Fix
 		f.require(strings.HasPrefix(fix, want) && strings.Contains(fix, "M10"), "with the roles %v, the fix is: %s", login.Roles, fix)
 		login.Roles = append(login.Roles, access.RoleName{Role: "enableSharding", DB: "admin"})
 	}

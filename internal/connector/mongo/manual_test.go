@@ -11,6 +11,9 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
+	"github.com/tidemark/tidemark/internal/connector/mongo/fence"
+	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/prereq"
 )
@@ -31,8 +34,8 @@ func (f *fixture) shell(script string) {
 
 // touches counts the times that tickets have been taken.
 func (f *fixture) touches() (sum int64) {
-	found, err := f.admin.Collection("_tidemark").Find(f.ctx, doc("_id", doc("$regex", "/guard/ticket/")))
-	tickets, err := all[struct{ Touched int64 }](f.ctx, found, err)
+	found, err := f.admin.Collection("_tidemark").Find(f.ctx, store.Doc("_id", store.Doc("$regex", "/guard/ticket/")))
+	tickets, err := store.All[struct{ Touched int64 }](f.ctx, found, err)
 	f.ok(err)
 	for _, ticket := range tickets {
 		sum += ticket.Touched
@@ -57,7 +60,7 @@ func TestTheManualsScriptsWork(t *testing.T) {
 	f := newFixture(t, mongotest.New(t, mongotest.Options{}))
 	privileges, lifting, ticket := f.manualsScripts()
 
-	f.okay(durably(f.ctx, f.admin, doc("dropAllUsersFromDatabase", 1)))
+	f.okay(store.Durably(f.ctx, f.admin, store.Doc("dropAllUsersFromDatabase", 1)))
 	f.shell(privileges)
 	f.side = f.open()
 	f.wantRisks("with the manual's privileges")
@@ -66,7 +69,7 @@ func TestTheManualsScriptsWork(t *testing.T) {
 	f.shell("const session = db.getMongo().startSession()\nsession.startTransaction()\n" + ticket + "session.commitTransaction()\n")
 	f.require(f.touches() == before+1, "the manual's transaction took no ticket")
 	f.rolledBack().wantAccess("rolled back", f.entrances(), access.None)
-	f.okay(durably(f.ctx, f.admin, rules("accounts", shutter))) // as when the cluster is lost after a rollback
+	f.okay(store.Durably(f.ctx, f.admin, shape.Rules("accounts", fence.Shutter))) // as when the cluster is lost after a rollback
 	f.setBlockByHand(true)
 	f.shell(lifting)
 	f.wantShut("lifted", false)

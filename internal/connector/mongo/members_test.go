@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -14,15 +15,15 @@ import (
 
 // holdBack locks a member, as for a backup.
 func (f *fixture) holdBack(member *mongotest.Process) (release func()) {
-	f.okay(member.Run(f.ctx, doc("fsync", 1, "lock", true)))
-	return func() { f.okay(member.Run(f.ctx, doc("fsyncUnlock", 1))) }
+	f.okay(member.Run(f.ctx, store.Doc("fsync", 1, "lock", true)))
+	return func() { f.okay(member.Run(f.ctx, store.Doc("fsyncUnlock", 1))) }
 }
 
 // readerAt returns the application's read of one member.
 func (f *fixture) readerAt(member *mongotest.Process) func() error {
 	db := f.connect(f.database.URLThrough(mongotest.AppUser, member) + "?directConnection=true")
 	read := func() error {
-		_, err := db.Collection("accounts").CountDocuments(f.ctx, doc())
+		_, err := db.Collection("accounts").CountDocuments(f.ctx, store.Doc())
 		return err
 	}
 	f.ok(persist(f.ctx, read))
@@ -57,7 +58,7 @@ func TestSecondaryThatIsBehindRefusesReadsOfAClosedSide(t *testing.T) {
 	release()
 	f.ok(persist(f.ctx, func() error { return errors.Join(f.closeFence(f.ctx), f.side.ReadyToFreeze(f.ctx)) }))
 	err := read()
-	f.require(hasCode(err, codeUnauthorized), "a read of the closed side gave %v", err)
+	f.require(store.HasCode(err, store.CodeUnauthorized), "a read of the closed side gave %v", err)
 }
 
 func TestSecondaryThatIsSlowerThanAPauseRefusesARollbackBeforeIt(t *testing.T) {
@@ -93,7 +94,7 @@ func TestSecondaryThatWasSilentInARollbackRefusesReads(t *testing.T) {
 		if err == nil {
 			verdict = errors.New("the read was served")
 		}
-		return ignoring(err, codeUnauthorized)
+		return store.Ignoring(err, store.CodeUnauthorized)
 	}))
 	knownbug.Expect(t, "a secondary that was out of reach in a rollback serves the closed side until it has caught up", "was served", verdict)
 }

@@ -10,8 +10,8 @@ import (
 // movingDocuments lists the tables that must tell a delete from a document's move to another shard. The log shows both alike,
 // each shard at a time of its own, and they can be told apart only while the shards keep a snapshot of that time.
 func (s *Side) movingDocuments(context.Context) (risks []side.Problem, _ error) {
-	for _, t := range s.config.Tables {
-		if !s.collectionOf(t).place.Loose {
+	for _, t := range s.Config.Tables {
+		if !s.CollectionOf(t).Place.Loose {
 			continue
 		}
 		risk := func(name, harm string) {

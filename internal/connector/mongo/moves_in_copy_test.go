@@ -7,6 +7,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -19,12 +20,12 @@ func TestChunkMovesDuringASlowCopy(t *testing.T) {
 	table.Indexes = []record.Index{{Name: "by_note", Columns: []int{2}}}
 	f := newFixture(t, c, table).copying()
 
-	guards, onFirst := f.side.guards.On(0)
+	guards, onFirst := f.side.Guards.On(0)
 	move := func(to *mongotest.ReplicaSet) error {
-		return c.Admin.Database("admin").RunCommand(f.ctx, doc("moveChunk", f.side.namespace(guards.Name()), "find", onFirst, "to", to.Name)).Err()
+		return c.Admin.Database("admin").RunCommand(f.ctx, store.Doc("moveChunk", f.side.Namespace(guards.Name()), "find", onFirst, "to", to.Name)).Err()
 	}
 	endLoad := f.abandon(func(ctx context.Context) error {
-		return held(f.side.guards.Ticket(0).Touch(ctx, bson.Timestamp{T: 1 << 31}))
+		return store.Held(f.side.Guards.Ticket(0).Touch(ctx, bson.Timestamp{T: 1 << 31}))
 	})
 	verdict := errors.Join(move(c.Sets[0]), move(c.Sets[1]))
 	f.ok(endLoad())

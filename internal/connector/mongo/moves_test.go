@@ -9,6 +9,8 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -36,21 +38,21 @@ func newMoverOf(t *testing.T, c *mongotest.Cluster, table *record.Table, rule ma
 	m.cards = m.admin.Collection("accounts")
 	balanceOn := func(set int) int64 {
 		for balance := int64(0); ; balance++ {
-			shard, err := shardOf(m.ctx, m.cards, doc("balance", balance))
+			shard, err := shape.ShardOf(m.ctx, m.cards, store.Doc("balance", balance))
 			if m.ok(err); shard == c.Sets[set].Name {
 				return balance
 			}
 		}
 	}
 	m.from, m.to = balanceOn(0), balanceOn(1)
-	m.okay(m.cards.InsertOne(m.ctx, doc("_id", int64(1), "balance", m.from, "note", "x", "extra", doc("n", 0))))
+	m.okay(m.cards.InsertOne(m.ctx, store.Doc("_id", int64(1), "balance", m.from, "note", "x", "extra", store.Doc("n", 0))))
 	m.first, m.start = card(1, m.from, "x", 0), m.head()
 	return m
 }
 
 // update changes the card that has a balance.
 func (m *mover) update(ctx context.Context, balance int64, operator, field string, value any) error {
-	_, err := m.cards.UpdateOne(ctx, doc("_id", int64(1), "balance", balance), doc(operator, doc(field, value)))
+	_, err := m.cards.UpdateOne(ctx, store.Doc("_id", int64(1), "balance", balance), store.Doc(operator, store.Doc(field, value)))
 	return err
 }
 
@@ -71,12 +73,12 @@ func (m *mover) commitLate(late int, meanwhile func(), steps ...func(context.Con
 	m.Helper()
 	slow, quick := m.cluster.Sets[late].Members[0], m.cluster.Sets[1-late].Members[0]
 	transactions := func(p *mongotest.Process, count string) int64 {
-		status, err := p.Run(m.ctx, doc("serverStatus", 1))
+		status, err := p.Run(m.ctx, store.Doc("serverStatus", 1))
 		m.ok(err)
 		return status.Lookup("transactions", count).AsInt64()
 	}
 	before := transactions(quick, "totalPreparedThenCommitted")
-	m.okay(slow.Run(m.ctx, doc("configureFailPoint", "hangBeforeCommitingTxn", "mode", "alwaysOn")))
+	m.okay(slow.Run(m.ctx, store.Doc("configureFailPoint", "hangBeforeCommitingTxn", "mode", "alwaysOn")))
 	committed := make(chan error, 1)
 	go func() {
 		committed <- m.cards.Database().Client().UseSession(m.ctx, func(ctx context.Context) error {
@@ -95,7 +97,7 @@ func (m *mover) commitLate(late int, meanwhile func(), steps ...func(context.Con
 	meanwhile()
 	m.head()
 	m.require(transactions(slow, "currentPrepared") == 1, "the commit was not held back")
-	m.okay(slow.Run(m.ctx, doc("configureFailPoint", "hangBeforeCommitingTxn", "mode", "off")))
+	m.okay(slow.Run(m.ctx, store.Doc("configureFailPoint", "hangBeforeCommitingTxn", "mode", "off")))
 	m.ok(<-committed)
 	m.ok(retry.Until(m.ctx, func() (bool, error) { return transactions(slow, "currentPrepared") == 0, nil }))
 }
@@ -182,7 +184,7 @@ func TestDocumentThatMovesWhileAShardCommitsLate(t *testing.T) {
 		m := newMover(t, c, true)
 		m.commitLate(0, func() {}, m.move)
 		m.ok(note(m, m.to, "xx")(m.ctx))
-		m.okay(m.cards.DeleteOne(m.ctx, doc("_id", int64(1), "balance", m.to)))
+		m.okay(m.cards.DeleteOne(m.ctx, store.Doc("_id", int64(1), "balance", m.to)))
 		m.wantVersions(card(1, m.to, "x", 0), card(1, m.to, "xx", 0), nil)
 	})
 	t.Run("IsToldFromANewOnePastTheSnapshots", func(t *testing.T) {
@@ -190,13 +192,13 @@ func TestDocumentThatMovesWhileAShardCommitsLate(t *testing.T) {
 		table.Columns = append(table.Columns, record.Column{Name: "secret", Type: record.Text, Native: "text"})
 		m := newMoverOf(t, c, table, mapping.TableRule{Columns: map[string]mapping.ColumnRule{"secret": {Exclude: true}}})
 		insert := func(id, balance int64) func(context.Context) error {
-			return m.on(mongo.NewInsertOneModel().SetDocument(doc("_id", id, "balance", balance)))
+			return m.on(mongo.NewInsertOneModel().SetDocument(store.Doc("_id", id, "balance", balance)))
 		}
 		remove := func(id, balance int64) func(context.Context) error {
-			return m.on(mongo.NewDeleteOneModel().SetFilter(doc("_id", id, "balance", balance)))
+			return m.on(mongo.NewDeleteOneModel().SetFilter(store.Doc("_id", id, "balance", balance)))
 		}
 		move := func(id, from, to int64) func(context.Context) error {
-			return m.on(mongo.NewUpdateOneModel().SetFilter(doc("_id", id, "balance", from)).SetUpdate(doc("$set", doc("balance", to))))
+			return m.on(mongo.NewUpdateOneModel().SetFilter(store.Doc("_id", id, "balance", from)).SetUpdate(store.Doc("$set", store.Doc("balance", to))))
 		}
 		for id := range int64(6) {
 			m.ok(insert(id+2, m.from)(m.ctx))
@@ -213,7 +215,7 @@ func TestDocumentThatMovesWhileAShardCommitsLate(t *testing.T) {
 			m.ok(write(m.ctx))
 		}
 		for _, id := range []int64{5, 7} {
-			m.okay(m.cards.UpdateOne(m.ctx, doc("_id", id, "balance", m.from), doc("$set", doc("balance", m.to))))
+			m.okay(m.cards.UpdateOne(m.ctx, store.Doc("_id", id, "balance", m.from), store.Doc("$set", store.Doc("balance", m.to))))
 		}
 		m.loseSnapshots()
 		for _, runEvents := range []int{0, 1} {
@@ -229,16 +231,16 @@ func TestDocumentThatMovesWhileAShardCommitsLate(t *testing.T) {
 	t.Run("ExpectsOnlyRowsThatTheLogHasGiven", func(t *testing.T) {
 		m := newMover(t, c, true)
 		insert := func(id int64) func(context.Context) error {
-			return m.on(mongo.NewInsertOneModel().SetDocument(doc("_id", id, "balance", m.from, "note", "x", "extra", doc("n", 0))))
+			return m.on(mongo.NewInsertOneModel().SetDocument(store.Doc("_id", id, "balance", m.from, "note", "x", "extra", store.Doc("n", 0))))
 		}
 		set := func(id int64, field string, value any) func(context.Context) error {
 			return func(ctx context.Context) error {
-				_, err := m.cards.UpdateOne(ctx, doc("_id", id, "balance", m.from), doc("$set", doc(field, value)))
+				_, err := m.cards.UpdateOne(ctx, store.Doc("_id", id, "balance", m.from), store.Doc("$set", store.Doc(field, value)))
 				return err
 			}
 		}
 		remove := func(id, balance int64) func(context.Context) error {
-			return m.on(mongo.NewDeleteOneModel().SetFilter(doc("_id", id, "balance", balance)))
+			return m.on(mongo.NewDeleteOneModel().SetFilter(store.Doc("_id", id, "balance", balance)))
 		}
 		// The log leaves out the inserts of these cards, or gives a delete before the last.
 		m.commitLate(1, func() {}, insert(2), set(2, "balance", m.to))
@@ -250,10 +252,10 @@ func TestDocumentThatMovesWhileAShardCommitsLate(t *testing.T) {
 	t.Run("GivesEachStepOfATransactionThatDoesNotMoveIt", func(t *testing.T) {
 		m := newMover(t, c, true)
 		other := func(ctx context.Context) error {
-			_, err := m.cards.DeleteOne(ctx, doc("_id", int64(2), "balance", m.to))
+			_, err := m.cards.DeleteOne(ctx, store.Doc("_id", int64(2), "balance", m.to))
 			return err
 		}
-		m.okay(m.cards.InsertOne(m.ctx, doc("_id", int64(2), "balance", m.to, "note", "x", "extra", doc("n", 0))))
+		m.okay(m.cards.InsertOne(m.ctx, store.Doc("_id", int64(2), "balance", m.to, "note", "x", "extra", store.Doc("n", 0))))
 		m.start = m.head()
 		m.commitLate(1, func() {}, note(m, m.from, "xx"), note(m, m.from, "xxx"), other)
 		// The last is the other card's delete.

@@ -7,6 +7,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -38,8 +39,8 @@ func (f *fixture) tryOp(kind record.OpKind, values ...record.Value) side.Outcome
 
 func (f *fixture) wantMatch(when string, filter ...any) {
 	f.Helper()
-	stored, _ := f.admin.Collection("accounts").FindOne(f.ctx, doc()).Raw()
-	f.require(f.admin.Collection("accounts").FindOne(f.ctx, doc(filter...)).Err() == nil, "after %s, the document is %v", when, stored)
+	stored, _ := f.admin.Collection("accounts").FindOne(f.ctx, store.Doc()).Raw()
+	f.require(f.admin.Collection("accounts").FindOne(f.ctx, store.Doc(filter...)).Err() == nil, "after %s, the document is %v", when, stored)
 }
 
 func (f *fixture) finished() {
@@ -53,18 +54,18 @@ func writesKeepOtherFields(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c, table).live()
 	fee, err := bson.ParseDecimal128("19.99")
 	f.ok(err)
-	f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, doc("_id", 1.0, "terms", doc("fee", fee), "code", "US")))
+	f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, store.Doc("_id", 1.0, "terms", store.Doc("fee", fee), "code", "US")))
 	f.operate(record.Add, record.IntValue(1))
 	f.operate(record.Update)
-	f.wantMatch("an add", "balance", 1, "terms.fee", fee, "code", "US", "note", doc("$exists", false))
+	f.wantMatch("an add", "balance", 1, "terms.fee", fee, "code", "US", "note", store.Doc("$exists", false))
 
 	f.finished()
-	f.okay(f.admin.Collection("accounts").UpdateByID(f.ctx, 1, doc("$set", doc("tier", "gold"))))
+	f.okay(f.admin.Collection("accounts").UpdateByID(f.ctx, 1, store.Doc("$set", store.Doc("tier", "gold"))))
 	f.operate(record.Get)
 	f.operate(record.Add, record.IntValue(1))
 	f.wantMatch("an add beside a new field", "balance", 2, "terms.fee", fee, "tier", "gold")
 	f.operate(record.Put, record.IntValue(7))
-	f.wantMatch("a put", "balance", 7, "terms", doc("$type", "null"), "note", doc("$type", "null"), "tier", "gold")
+	f.wantMatch("a put", "balance", 7, "terms", store.Doc("$type", "null"), "note", store.Doc("$type", "null"), "tier", "gold")
 }
 
 func generatedColumnIsComputedWithoutTheSource(t *testing.T, c *mongotest.Cluster) {
@@ -95,7 +96,7 @@ func readsCountRows(t *testing.T, c *mongotest.Cluster) {
 	table := accounts()
 	table.Columns[2] = record.Column{Name: "note", Type: record.Array, Element: record.Bool}
 	f := newFixture(t, c, table).live()
-	f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, doc("_id", 1, "note", slices.Repeat(bson.A{true}, 10_000))))
+	f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, store.Doc("_id", 1, "note", slices.Repeat(bson.A{true}, 10_000))))
 	f.ctx = side.WithRoom(f.ctx, 30_000) // the row has 20 KB, and the document 70
 	f.operate(record.Get)
 }

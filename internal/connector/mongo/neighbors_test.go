@@ -6,6 +6,8 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/fence"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -55,8 +57,8 @@ func TestOnlyWhatWeakensTheFenceIsARisk(t *testing.T) {
 	f.side = f.open()
 	f.copying().copied().wantRisks("under way")
 	withAudit(f).wantRisks("beside another collection", "shared_database")
-	f.okay(f.admin.Collection("_tidemark").UpdateByID(f.ctx, stateID, doc("$unset", doc("asked", 1, "block", 1))))
+	f.okay(f.admin.Collection("_tidemark").UpdateByID(f.ctx, store.StateID, store.Doc("$unset", store.Doc("asked", 1, "block", 1))))
 	f.wantRisks("in a migration that an earlier release began")
-	f.run(admin, "revokePrivilegesFromRole", "tidemark_"+f.database.Name, "privileges", bson.A{f.on("", bypassAction)})
+	f.run(admin, "revokePrivilegesFromRole", "tidemark_"+f.database.Name, "privileges", bson.A{f.on("", fence.BypassAction)})
 	f.wantRisks("in one that began without the right to bypass", "no_bypass")
 }

@@ -17,7 +17,7 @@ func TestFinishedWaveIsServedWhileTheNextIsHalfPrepared(t *testing.T) {
 		f.nextWave("first", moved).live()
 		f.ok(f.side.Retire(f.ctx, true))
 		f.nextWave("second", rates)
-		v, err := f.side.view(f.ctx)
+		v, err := f.side.View(f.ctx)
 		f.ok(err)
 		f.okay(f.side.takeOver(f.ctx, v)) // and Prepare gets no further
 

@@ -5,6 +5,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -15,19 +16,19 @@ func TestNullSubDocuments(t *testing.T) {
 		"AreFilled": func(t *testing.T, c *mongotest.Cluster) {
 			f := withNullParents(t, c)
 			f.moveFence(side.Sealed, side.Live)
-			f.ok(f.side.fill(f.ctx, f.side.collectionOf(f.table), side.Live))
+			f.ok(f.side.Fill(f.ctx, f.side.CollectionOf(f.table), side.Live))
 			f.wantNestedNotes("none", "none", "none", "own")
 		},
 		"AreEdited": func(t *testing.T, c *mongotest.Cluster) {
 			f := withNullParents(t, c)
-			edits, err := f.side.collectionOf(f.table).Codec.Unfilled()
+			edits, err := f.side.CollectionOf(f.table).Codec.Unfilled()
 			f.ok(err)
 			f.ok(f.side.Edit(f.ctx, f.table, edits))
 			f.wantNestedNotes("none", "none", "none", "own")
 		},
 		"TakeAMovedField": func(t *testing.T, c *mongotest.Cluster) {
 			f := withNullParents(t, c)
-			f.okay(f.admin.Collection("accounts").UpdateMany(f.ctx, doc(), doc("$set", doc("memo", "old"))))
+			f.okay(f.admin.Collection("accounts").UpdateMany(f.ctx, store.Doc(), store.Doc("$set", store.Doc("memo", "old"))))
 			f.ok(f.side.Edit(f.ctx, f.table, []side.Edit{{From: "memo", To: "meta.inner.note"}}))
 			f.wantNestedNotes("old", "old", "old", "own")
 		},
@@ -41,8 +42,8 @@ func withNullParents(t *testing.T, c *mongotest.Cluster) *fixture {
 	note.Field, note.Default, note.Omitted = []string{"meta", "inner", "note"}, record.NewRow(record.TextValue("none")), true
 	f.side = f.open()
 	f.copying().copied()
-	for id, meta := range []any{nil, doc("inner", nil), doc(), doc("inner", doc("note", "own"))} {
-		f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, doc("_id", int64(id), "balance", int64(0), "meta", meta)))
+	for id, meta := range []any{nil, store.Doc("inner", nil), store.Doc(), store.Doc("inner", store.Doc("note", "own"))} {
+		f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, store.Doc("_id", int64(id), "balance", int64(0), "meta", meta)))
 	}
 	return f
 }
@@ -51,7 +52,7 @@ func (f *fixture) wantNestedNotes(notes ...string) {
 	f.Helper()
 	for id, want := range notes {
 		var stored bson.Raw
-		f.ok(f.admin.Collection("accounts").FindOne(f.ctx, doc("_id", int64(id))).Decode(&stored))
+		f.ok(f.admin.Collection("accounts").FindOne(f.ctx, store.Doc("_id", int64(id))).Decode(&stored))
 		note, _ := stored.Lookup("meta", "inner", "note").StringValueOK()
 		f.require(note == want, "the document is %s, want the note %q", stored, want)
 	}

@@ -12,6 +12,8 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/replay"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -36,11 +38,11 @@ func deepestDocumentIsSetAside(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c).live()
 	var nested any = 1
 	for range 179 {
-		nested = doc("a", nested)
+		nested = store.Doc("a", nested)
 	}
-	f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, doc("_id", 1, "note", nested)))
+	f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, store.Doc("_id", 1, "note", nested)))
 	f.okay(f.side.SetAside(f.ctx, f.table, []record.Key{f.key(1)}, func(context.Context) ([]side.Entry, error) { return []side.Entry{{Key: f.key(1)}}, nil }))
-	f.ok(f.admin.Collection(asideCollection).FindOne(f.ctx, doc("part", 0)).Err())
+	f.ok(f.admin.Collection(replay.AsideCollection).FindOne(f.ctx, store.Doc("part", 0)).Err())
 }
 
 func putShowsNoUnreadableValue(t *testing.T, c *mongotest.Cluster) {
@@ -69,7 +71,7 @@ func manyLabelsFitAnEvent(t *testing.T, c *mongotest.Cluster) {
 	}
 	f := newFixture(t, c, table)
 	f.liveWith()
-	catalog, err := f.side.catalog(f.ctx)
+	catalog, err := f.side.Catalog(f.ctx)
 	size := len(catalog["accounts"].Options.Validator)
 	f.require(err == nil && size > 0 && 2*size < 16<<20, "an event has the old validator and the new, each of %d bytes (%v)", size, err)
 }
@@ -79,7 +81,7 @@ func resentFieldsCountInFull(t *testing.T, c *mongotest.Cluster) {
 	f.table.Columns[2].Field = []string{"about", "note"}
 	f.side = f.open()
 	f.live().finished()
-	f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, doc("_id", 1, "statement", strings.Repeat("x", 1<<20))))
+	f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, store.Doc("_id", 1, "statement", strings.Repeat("x", 1<<20))))
 	f.ctx = side.WithRoom(f.ctx, 4<<20)
 	unnamed := record.Value{State: record.Unchanged}
 	err := f.execute(slices.Repeat([]record.Op{f.op(record.Add, 1, record.NewRow(unnamed, record.IntValue(1), unnamed))}, 5)...).Err
@@ -90,7 +92,7 @@ func resentFieldsCountInFull(t *testing.T, c *mongotest.Cluster) {
 func otherFieldsTakeRoom(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c).live()
 	f.finished()
-	f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, doc("_id", 1, "statement", strings.Repeat("x", 1<<20))))
+	f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, store.Doc("_id", 1, "statement", strings.Repeat("x", 1<<20))))
 	f.ctx = side.WithRoom(f.ctx, 4<<20)
 	unnamed := record.Value{State: record.Unchanged}
 	add := []record.Op{f.op(record.Add, 1, record.NewRow(unnamed, record.IntValue(1), unnamed))}
@@ -143,7 +145,7 @@ func TestLongTextThatMissesAForbiddenPatternIsTaken(t *testing.T) {
 			err := f.tryOp(record.Put, record.IntValue(0), record.TextValue(text)).Err
 			unjudged := err == nil && len([]rune(text)) > judged
 			f.require(unjudged || forbidden.MatchString(text) == errors.Is(err, side.ErrInvalid), "under !~ %s, %.500q gave %v", pattern, text, err)
-			f.ok(ignoringErr(err, side.ErrInvalid))
+			f.ok(store.IgnoringErr(err, side.ErrInvalid))
 		}
 	}
 	withPattern(t, cluster, `^[a-z]*[ab]+[^@]*\z`, false).operate(record.Put, record.IntValue(0), record.TextValue(strings.Repeat("a", 40_000)+"@"))
@@ -158,7 +160,7 @@ func TestLookupOfRowsThatHaveTurnedLargeIsBounded(t *testing.T) {
 	f.ok(err)
 	request := side.LookupRequest{Table: f.table, Room: side.NewRoom(16 << 20)}
 	for id := range int64(12) {
-		f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, doc("_id", id, "note", slices.Repeat(bson.A{huge}, 1000))))
+		f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, store.Doc("_id", id, "note", slices.Repeat(bson.A{huge}, 1000))))
 		request.Keys = append(request.Keys, f.key(id))
 	}
 	entries, _, err := f.side.Lookup(f.ctx, request)

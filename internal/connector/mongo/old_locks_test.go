@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/keylock"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -19,7 +20,7 @@ func TestGatewaysWriteStepsOverNoOldLocks(t *testing.T) {
 	}
 	f.ok(f.execute(many...).Err)
 	skipped := func() int64 {
-		stats, err := f.admin.RunCommand(f.ctx, doc("collStats", keylock.Collection)).Raw()
+		stats, err := f.admin.RunCommand(f.ctx, store.Doc("collStats", keylock.Collection)).Raw()
 		f.ok(err)
 		return stats.Lookup("indexDetails", "_id_", "cursor", "Total number of entries skipped by cursor next calls").AsInt64()
 	}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/serve"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
@@ -14,7 +16,7 @@ import (
 
 func (f *fixture) prepared() (total int64) {
 	for _, set := range f.cluster.Sets {
-		status, err := set.Members[0].Run(f.ctx, doc("serverStatus", 1))
+		status, err := set.Members[0].Run(f.ctx, store.Doc("serverStatus", 1))
 		f.ok(err)
 		total += status.Lookup("transactions", "totalPrepared").AsInt64()
 	}
@@ -23,7 +25,7 @@ func (f *fixture) prepared() (total int64) {
 
 // onShard returns the id of an account on a shard.
 func (f *fixture) onShard(shard int) (id int64) {
-	for f.side.collectionOf(f.table).place.Shard(f.key(id)) != shard {
+	for f.side.CollectionOf(f.table).Place.Shard(f.key(id)) != shard {
 		id++
 	}
 	return id
@@ -72,18 +74,18 @@ func TestFenceStopsAGatewaysWriteOnEveryShard(t *testing.T) {
 	for shard := range c.Sets {
 		f := newFixture(t, c).live()
 		id, live, frozen := f.onShard(shard), f.attempt, false
-		f.okay(f.side.note(f.ctx))
-		_, err := f.side.withTicket(f.ctx, ticketed{
-			purpose: forApplication, scope: scope{lists: true}, shard: &shard,
-			admit: func(v *view) error {
+		f.okay(f.side.Note(f.ctx))
+		_, err := f.side.WithTicket(f.ctx, store.Ticketed{
+			Purpose: store.ForApplication, Scope: store.Scope{Lists: true}, Shard: &shard,
+			Admit: func(v *store.View) error {
 				if !frozen {
 					f.moveFence(side.Frozen)
 					frozen = true
 				}
-				return v.serves(side.Txn{f.op(record.Put, id, nil)}, live)
+				return serve.Serves(&v.State, side.Txn{f.op(record.Put, id, nil)}, live)
 			},
-			work: func(ctx context.Context) error {
-				_, err := f.side.db.Collection("accounts").InsertOne(ctx, accountDocument(id))
+			Work: func(ctx context.Context) error {
+				_, err := f.side.DB.Collection("accounts").InsertOne(ctx, accountDocument(id))
 				return err
 			},
 		})

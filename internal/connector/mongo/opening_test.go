@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/switchover"
@@ -26,7 +27,7 @@ import (
 func (f *fixture) stallReplication(set *mongotest.ReplicaSet) (resume func()) {
 	turn := func(mode string) {
 		for _, member := range set.Members {
-			f.okay(member.Run(f.ctx, doc("configureFailPoint", "stopReplProducer", "mode", mode)))
+			f.okay(member.Run(f.ctx, store.Doc("configureFailPoint", "stopReplProducer", "mode", mode)))
 		}
 	}
 	turn("alwaysOn")
@@ -53,7 +54,7 @@ func (f *fixture) awaitWrites(db *mongo.Database) error {
 	defer cancel()
 	accounts := db.Collection("accounts", options.Collection().SetWriteConcern(writeconcern.W1()))
 	return retry.Quick.Until(waiting, func() (bool, error) {
-		result, err := accounts.UpdateByID(waiting, 1, doc("$inc", doc("balance", 1)))
+		result, err := accounts.UpdateByID(waiting, 1, store.Doc("$inc", store.Doc("balance", 1)))
 		return err == nil && result.ModifiedCount == 1, err
 	})
 }
@@ -88,7 +89,7 @@ func TestOpeningThroughAProxyWaitsForAMajorityOnlyBeforeItsGrant(t *testing.T) {
 	t.Parallel()
 	c := mongotest.New(t, mongotest.Options{Members: 3, CacheGiB: 0.25, FailPoints: true})
 	f := withAudit(newFixture(t, c))
-	f.side.server.direct = true
+	f.side.Hello.Direct = true
 	entrances := f.copying().copied().entrances()
 	open := func(when string, decision plan.Decision) {
 		resume := f.stallReplication(c.Sets[0])
@@ -97,8 +98,8 @@ func TestOpeningThroughAProxyWaitsForAMajorityOnlyBeforeItsGrant(t *testing.T) {
 		defer cancel()
 		err := retry.Until(waiting, func() (bool, error) { return len(f.writeOpenings()) > 0, nil })
 		f.require(err == nil, "%s, the opening waited for a majority before it made its role", when)
-		_, err = entrances[0].Collection("accounts").DeleteOne(waiting, doc("_id", -1))
-		f.require(hasCode(err, codeUnauthorized), "%s, before a majority had the fence, a write gave %v", when, err)
+		_, err = entrances[0].Collection("accounts").DeleteOne(waiting, store.Doc("_id", -1))
+		f.require(store.HasCode(err, store.CodeUnauthorized), "%s, before a majority had the fence, a write gave %v", when, err)
 		resume()
 		f.ok(<-opened)
 		f.wantAccess(when, entrances, access.Write)
@@ -145,7 +146,7 @@ func TestOpeningNeedsNoMajorityOfTheConfigServers(t *testing.T) {
 	defer cancel()
 	for _, db := range entrances {
 		err := retry.Until(waiting, func() (bool, error) {
-			_, err := db.Collection("accounts").DeleteOne(waiting, doc("_id", -1))
+			_, err := db.Collection("accounts").DeleteOne(waiting, store.Doc("_id", -1))
 			return err == nil, err
 		})
 		f.require(err == nil, "the application waited for a majority of the config servers: %v", err)
@@ -185,13 +186,13 @@ func TestRouterThatMissedTheOpeningIsToldByTheNextLeader(t *testing.T) {
 	leader := *f
 	leader.config.URL = f.database.URLThrough(mongotest.Migrator, c.Routers[0])
 	leader.side = leader.open()
-	leader.side.routers = append(leader.side.routers, f.open().routers[1])
-	leader.side.routers[1:].Close(f.ctx)
+	leader.side.Routers = append(leader.side.Routers, f.open().Routers[1])
+	leader.side.Routers[1:].Close(f.ctx)
 	leader.moveFence(side.Live)
 	f.wantAccess("missed", entrances[1:], access.None)
 	f.ok(retry.Until(f.ctx, func() (bool, error) {
 		f.keep()
-		v, err := f.side.view(f.ctx)
+		v, err := f.side.View(f.ctx)
 		return err == nil && len(v.Untold) == 0, err
 	}))
 	f.wantAccess("told", entrances, access.Write)
@@ -232,13 +233,13 @@ func TestRoutersHearOfAnOpeningThatIsMadeAgain(t *testing.T) {
 	for _, name := range f.writeOpenings() { // as a failover of the config servers may
 		f.run(f.admin, "dropRole", name)
 	}
-	f.side.routers.Reopen(f.ctx)
+	f.side.Routers.Reopen(f.ctx)
 	f.wantAccess("undone", entrances, access.None)
 	// The leader's commands go through the first router, which so hears of them by itself.
-	routers := f.open().routers
+	routers := f.open().Routers
 	f.config.URL = f.database.URLThrough(mongotest.Migrator, c.Routers[0])
 	leader := f.open()
-	leader.routers = append(leader.routers, routers[1])
+	leader.Routers = append(leader.Routers, routers[1])
 	f.ok(leader.KeepFence(f.ctx))
 	f.wantAccess("made again", entrances, access.Write)
 }

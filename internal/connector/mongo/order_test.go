@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -28,7 +30,7 @@ func earlyDeletesUndoNoWrite(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c).remap(table, mapping.TableRule{ShardKey: []string{"balance"}, EveryVersion: true}).copying().copied()
 	var balances []int64
 	for balance := int64(0); len(balances) < 2; balance++ {
-		shard, err := shardOf(f.ctx, f.admin.Collection(f.table.Collection), doc("balance", balance))
+		shard, err := shape.ShardOf(f.ctx, f.admin.Collection(f.table.Collection), store.Doc("balance", balance))
 		if f.ok(err); shard == c.Sets[len(balances)].Name {
 			balances = append(balances, balance)
 		}
@@ -59,7 +61,7 @@ func largeLookupMissesOnlyWhatFollows(t *testing.T, c *mongotest.Cluster) {
 	const last = int64(25)
 	keys := []record.Key{}
 	for id := int64(2); id <= last; id++ {
-		m.okay(m.cards.InsertOne(m.ctx, doc("_id", id, "balance", m.to, "note", strings.Repeat("x", 1<<20), "extra", doc("n", 0))))
+		m.okay(m.cards.InsertOne(m.ctx, store.Doc("_id", id, "balance", m.to, "note", strings.Repeat("x", 1<<20), "extra", store.Doc("n", 0))))
 		keys = append(keys, m.key(id))
 	}
 	var seen record.Row
@@ -73,7 +75,7 @@ func largeLookupMissesOnlyWhatFollows(t *testing.T, c *mongotest.Cluster) {
 			seen, high = entries[len(entries)-1].Row, at
 		}
 	}, func(ctx context.Context) error { return m.update(ctx, m.from, "$set", "note", "new") }, func(ctx context.Context) error {
-		_, err := m.cards.UpdateOne(ctx, doc("_id", last, "balance", m.to), doc("$set", doc("note", "new")))
+		_, err := m.cards.UpdateOne(ctx, store.Doc("_id", last, "balance", m.to), store.Doc("$set", store.Doc("note", "new")))
 		return err
 	})
 	missed := seen != nil && !bytes.Equal(seen, card(last, m.to, "new", 0))

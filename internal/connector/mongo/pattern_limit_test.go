@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -17,7 +18,7 @@ func TestNoLengthOfATextMakesItsPatternGiveUp(t *testing.T) {
 	} {
 		f := withPattern(t, cluster, pattern, false)
 		for length := 11 << 20; length > 0; length = min(length*3/4, 300_000) {
-			_, err := f.admin.Collection("accounts").InsertOne(f.ctx, doc("_id", length, "note", strings.Repeat("a", length)+"@"))
+			_, err := f.admin.Collection("accounts").InsertOne(f.ctx, store.Doc("_id", length, "note", strings.Repeat("a", length)+"@"))
 			f.require(err == nil, "under !~ %s, %d characters gave %.300v", pattern, length, err)
 		}
 	}

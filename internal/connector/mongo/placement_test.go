@@ -14,6 +14,8 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
+	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/placement"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -26,7 +28,7 @@ func TestPlacement(t *testing.T) {
 	t.Parallel()
 	c := mongotest.New(t, mongotest.Options{Shards: 4, FailPoints: true})
 	for _, p := range c.Processes() {
-		if _, err := p.Run(t.Context(), doc("setParameter", 1, "reshardingMinimumOperationDurationMillis", 0, "reshardingDelayBeforeRemainingOperationTimeQueryMillis", 0)); err != nil && !slices.Contains(c.Routers, p) {
+		if _, err := p.Run(t.Context(), store.Doc("setParameter", 1, "reshardingMinimumOperationDurationMillis", 0, "reshardingDelayBeforeRemainingOperationTimeQueryMillis", 0)); err != nil && !slices.Contains(c.Routers, p) {
 			t.Fatal(err)
 		}
 	}
@@ -56,7 +58,7 @@ func TestPlacement(t *testing.T) {
 func (f *fixture) remap(t *record.Table, rule mapping.TableRule) *fixture {
 	f.Helper()
 	mapped, problems := mapping.Apply([]*record.Table{t}, mapping.Rules{t.Name: rule})
-	f.ok(refusal(problems))
+	f.ok(store.Refusal(problems))
 	f.table, f.config.Tables = mapped[0], mapped
 	f.side = f.open()
 	return f
@@ -78,7 +80,7 @@ func (f *fixture) replay(changes ...side.Change) {
 func (f *fixture) twoPhaseCommits() (count int64) {
 	f.Helper()
 	for _, router := range f.cluster.Routers {
-		status, err := router.Run(f.ctx, doc("serverStatus", 1))
+		status, err := router.Run(f.ctx, store.Doc("serverStatus", 1))
 		f.ok(err)
 		count += status.Lookup("transactions", "commitTypes", "twoPhaseCommit", "initiated").AsInt64()
 	}
@@ -88,9 +90,9 @@ func (f *fixture) twoPhaseCommits() (count int64) {
 func (f *fixture) shardKey() string {
 	collection := f.table.Collection
 	f.Helper()
-	reports, err := f.side.shardingReports(f.ctx, collection)
+	reports, err := f.side.ShardingReports(f.ctx, collection)
 	f.ok(err)
-	key, err := shardKeyIn(reports[collection])
+	key, err := shape.ShardKeyIn(reports[collection])
 	f.ok(err)
 	var fields []string
 	for _, field := range key {
@@ -130,10 +132,10 @@ func hashesAreMongoDBs(t *testing.T, c *mongotest.Cluster) {
 	decimal := func(text string) bson.Decimal128 { d, _ := bson.ParseDecimal128(text); return d }
 	for _, value := range []any{
 		int32(-7), int64(math.MaxInt64), 2.9, -1e300, math.NaN(), decimal("12.50"), decimal("-13.5"), "", "né", true, bson.DateTime(5),
-		bson.Binary{Subtype: 4, Data: make([]byte, 16)}, doc("a", int64(1), "b", "x", "c", doc("d", nil)),
+		bson.Binary{Subtype: 4, Data: make([]byte, 16)}, store.Doc("a", int64(1), "b", "x", "c", store.Doc("d", nil)),
 	} {
-		found, err := f.admin.Aggregate(f.ctx, bson.A{doc("$documents", bson.A{doc("hash", doc("$toHashedIndexKey", doc("$literal", value)))})})
-		want, err := all[struct{ Hash placement.Hash }](f.ctx, found, err)
+		found, err := f.admin.Aggregate(f.ctx, bson.A{store.Doc("$documents", bson.A{store.Doc("hash", store.Doc("$toHashedIndexKey", store.Doc("$literal", value)))})})
+		want, err := store.All[struct{ Hash placement.Hash }](f.ctx, found, err)
 		f.ok(err)
 		typ, data, _ := bson.MarshalValue(value)
 		f.require(placement.HashOf(bson.RawValue{Type: typ, Value: data}) == want[0].Hash, "%v has another hash in MongoDB", value)
@@ -154,15 +156,15 @@ func loadsAndBatchesStayOnOneShard(t *testing.T, c *mongotest.Cluster) {
 func loadNeedsNoOtherShard(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c).copying()
 	load := f.loadOf(manyAccounts(500, 0)...)
-	load.Entries = slices.DeleteFunc(load.Entries, func(e side.Entry) bool { return f.side.collectionOf(f.table).place.Shard(e.Key) != 0 })
+	load.Entries = slices.DeleteFunc(load.Entries, func(e side.Entry) bool { return f.side.CollectionOf(f.table).Place.Shard(e.Key) != 0 })
 	f.okay(f.side.Load(f.ctx, f.loadOf(load.Entries[0].Row)))
-	guards, filter := f.side.guards.On(1)
-	name, err := shardOf(f.ctx, guards, filter)
+	guards, filter := f.side.Guards.On(1)
+	name, err := shape.ShardOf(f.ctx, guards, filter)
 	f.ok(err)
 	frozen := c.Sets[slices.IndexFunc(c.Sets, func(s *mongotest.ReplicaSet) bool { return s.Name == name })].Members[0]
 	f.ok(frozen.Pause())
 	defer func() { f.ok(frozen.Resume()) }()
-	ctx, cancel := context.WithTimeout(f.ctx, retryLimit)
+	ctx, cancel := context.WithTimeout(f.ctx, store.RetryLimit)
 	defer cancel()
 	discarded, err := f.side.Load(ctx, load)
 	f.require(err == nil && discarded == 1, "beside a frozen shard, a load discarded %d rows: %v", discarded, err)
@@ -176,19 +178,19 @@ func lateLaneFailsNoOther(t *testing.T, c *mongotest.Cluster) {
 	}
 	batches[1].From.Batches += 5
 	// The group of the first shard is held open, so that all its lanes are in it however slow the machine.
-	group, _ := f.side.hollows.join(0, batches[0].Moves()[0])
+	group, _ := f.side.Hollows.Join(0, batches[0].Moves()[0])
 	var applying sync.WaitGroup
 	for lane := 1; lane < len(batches); lane++ {
 		applying.Go(func() { errs[lane] = f.side.Apply(f.ctx, batches[lane]) })
 	}
 	f.ok(retry.Until(f.ctx, func() (bool, error) {
-		f.side.hollows.mu.Lock()
-		defer f.side.hollows.mu.Unlock()
-		return len(group.moves) == f.config.Placement.ShardLanes, nil
+		f.side.Hollows.Mu.Lock()
+		defer f.side.Hollows.Mu.Unlock()
+		return len(group.Moves) == f.config.Placement.ShardLanes, nil
 	}))
-	f.side.hollows.close(0)
-	group.err = f.side.apply(f.ctx, side.Batch{Lane: batches[0].Lane, From: batches[0].From, To: batches[0].To, With: group.moves[1:]}, nil)
-	close(group.done)
+	f.side.Hollows.Close(0)
+	group.Err = f.side.ApplyUnder(f.ctx, side.Batch{Lane: batches[0].Lane, From: batches[0].From, To: batches[0].To, With: group.Moves[1:]}, nil)
+	close(group.Done)
 	applying.Wait()
 	cursors, err := f.side.Cursors(f.ctx, 0)
 	f.ok(err)
@@ -202,9 +204,9 @@ func movedChunksCostNoAnswer(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c).copying()
 	f.replay(f.puts(manyAccounts(100, 1))...)
 	for i, place := range placement.Samples(len(c.Sets)) {
-		for collection, find := range map[string]bson.D{"accounts": doc("_id", place), "_tidemark." + f.config.Migration: doc("place", place)} {
+		for collection, find := range map[string]bson.D{"accounts": store.Doc("_id", place), "_tidemark." + f.config.Migration: store.Doc("place", place)} {
 			to := c.Sets[(i+len(collection))%2].Name
-			f.ok(c.Admin.Database("admin").RunCommand(f.ctx, doc("moveChunk", f.side.namespace(collection), "find", find, "to", to)).Err())
+			f.ok(c.Admin.Database("admin").RunCommand(f.ctx, store.Doc("moveChunk", f.side.Namespace(collection), "find", find, "to", to)).Err())
 		}
 	}
 	discarded, err := f.side.Load(f.ctx, f.loadOf(manyAccounts(200, 0)...))
@@ -253,7 +255,7 @@ func documentFollowsItsShardKey(t *testing.T, c *mongotest.Cluster) {
 	f.wantRows(account(0, 11, "new"), account(2, -11, "note2"), account(4, 0, "note4"))
 
 	for balance := range int64(12) { // one of these is on another shard
-		_, _ = f.admin.Collection("accounts").InsertOne(f.ctx, doc("_id", int64(4), "balance", balance, "note", "twin"))
+		_, _ = f.admin.Collection("accounts").InsertOne(f.ctx, store.Doc("_id", int64(4), "balance", balance, "note", "twin"))
 	}
 	entries, _, err := f.side.Lookup(f.ctx, side.LookupRequest{Table: f.table, Keys: []record.Key{f.key(4)}})
 	f.require(err == nil && entries[0].Problem == documents.TwinProblem, "twins read as %+v (%v)", entries, err)
@@ -286,7 +288,7 @@ func defaultShardKeyKeepsRules(t *testing.T, c *mongotest.Cluster) {
 	duplicate := f.put(account(2, 1, "a"))
 	f.wantRejected(f.apply(duplicate), duplicate.Key)
 	for _, field := range []string{"_id.id", "note"} {
-		reply, err := f.admin.RunCommand(f.ctx, doc("explain", doc("find", "accounts", "filter", doc(field, 1)))).Raw()
+		reply, err := f.admin.RunCommand(f.ctx, store.Doc("explain", store.Doc("find", "accounts", "filter", store.Doc(field, 1)))).Raw()
 		f.ok(err)
 		f.wantText(errors.New(reply.Lookup("queryPlanner", "winningPlan").String()), "IXSCAN")
 	}
@@ -317,9 +319,9 @@ func largeWholeTablesAreSpread(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c, tables...)
 	large := []side.Size{{Bytes: placement.MovedBytes}, {Bytes: placement.MovedBytes}}
 	_, problems, err := f.side.Arrange(f.ctx, []side.Size{{Bytes: 1}, {Bytes: 4 << 40}})
-	f.wantText(errors.Join(err, refusal(problems)), "mapping.b.shard_key")
+	f.wantText(errors.Join(err, store.Refusal(problems)), "mapping.b.shard_key")
 	_, problems, err = f.side.Arrange(f.ctx, large)
-	f.wantText(errors.Join(err, refusal(problems)), "moveCollection")
+	f.wantText(errors.Join(err, store.Refusal(problems)), "moveCollection")
 
 	withAudit(f).config.URL = f.database.AdminURL // Alone on the cluster, an administrator would leave the write block to the next test.
 	f.config.Placement, _, err = f.open().Arrange(f.ctx, large)
@@ -328,7 +330,7 @@ func largeWholeTablesAreSpread(t *testing.T, c *mongotest.Cluster) {
 	f.copying()
 	var shards []string
 	for _, table := range f.config.Tables {
-		shard, err := shardOf(f.ctx, f.admin.Collection(table.Collection), doc())
+		shard, err := shape.ShardOf(f.ctx, f.admin.Collection(table.Collection), store.Doc())
 		f.ok(err)
 		shards = append(shards, shard)
 	}
@@ -361,8 +363,8 @@ func buildLocksStep(t *testing.T, c *mongotest.Cluster) {
 	built := make(chan error, 1)
 	go func() { built <- clean() }()
 	f.ok(retry.Until(f.ctx, func() (bool, error) {
-		v, err := f.side.view(f.ctx)
-		return err != nil || len(v.lockstep) > 0, err
+		v, err := f.side.View(f.ctx)
+		return err != nil || len(v.Lockstep) > 0, err
 	}))
 	select {
 	case err := <-built:

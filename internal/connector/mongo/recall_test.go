@@ -8,6 +8,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -64,13 +65,13 @@ func versionsAreRecalled(t *testing.T, c *mongotest.Cluster) {
 	f.ok(err)
 	defer session.EndSession(f.ctx)
 	for round := range int64(4) {
-		f.okay(accounts.UpdateMany(f.ctx, doc(), doc("$inc", doc("balance", 1, "extra.n", 1), "$push", doc("extra.list", round))))
+		f.okay(accounts.UpdateMany(f.ctx, store.Doc(), store.Doc("$inc", store.Doc("balance", 1, "extra.n", 1), "$push", store.Doc("extra.list", round))))
 		f.okay(session.WithTransaction(f.ctx, func(ctx context.Context) (any, error) {
-			return accounts.UpdateMany(ctx, doc(), doc("$inc", doc("extra.m", 1)))
+			return accounts.UpdateMany(ctx, store.Doc(), store.Doc("$inc", store.Doc("extra.m", 1)))
 		}))
-		f.okay(accounts.UpdateMany(f.ctx, doc("_id", doc("$mod", bson.A{2, 0})), doc("$inc", doc("balance", 10))))
-		f.okay(accounts.ReplaceOne(f.ctx, doc("_id", round), doc("balance", int64(100), "note", "replaced", "extra", doc("n", 0))))
-		f.okay(accounts.DeleteOne(f.ctx, doc("_id", round+4)))
+		f.okay(accounts.UpdateMany(f.ctx, store.Doc("_id", store.Doc("$mod", bson.A{2, 0})), store.Doc("$inc", store.Doc("balance", 10))))
+		f.okay(accounts.ReplaceOne(f.ctx, store.Doc("_id", round), store.Doc("balance", int64(100), "note", "replaced", "extra", store.Doc("n", 0))))
+		f.okay(accounts.DeleteOne(f.ctx, store.Doc("_id", round+4)))
 		f.okay(accounts.InsertOne(f.ctx, cardDocument(round+4)))
 	}
 	f.wantRecalled(start)
@@ -78,7 +79,7 @@ func versionsAreRecalled(t *testing.T, c *mongotest.Cluster) {
 
 func versionsOfAMovedDocumentAreRecalled(t *testing.T, c *mongotest.Cluster) {
 	m := newMover(t, c, true)
-	m.okay(m.cards.ReplaceOne(m.ctx, doc("_id", 1, "balance", m.from), doc("balance", int32(m.from), "extra", doc("n", 0))))
+	m.okay(m.cards.ReplaceOne(m.ctx, store.Doc("_id", 1, "balance", m.from), store.Doc("balance", int32(m.from), "extra", store.Doc("n", 0))))
 	for _, balance := range []int64{m.from, m.from, m.to, m.to} {
 		if balance == m.to {
 			m.ok(m.move(m.ctx))
@@ -95,7 +96,7 @@ func (f *fixture) wantRecalled(start side.Position) {
 	f.loseSnapshots()
 	for _, applied := range []int{0, len(exact) / 11, len(exact) / 5, len(exact) / 2, len(exact)} {
 		for _, runEvents := range []int{0, 7} {
-			db, standby := f.side.logDatabase(), chronicleOf(exact[:applied])
+			db, standby := f.side.LogDatabase(), chronicleOf(exact[:applied])
 			db.RunEvents = runEvents
 			log, err := db.Open(f.ctx, side.LogRequest{After: start, Replayed: standby.replayed})
 			f.ok(err)

@@ -7,6 +7,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
@@ -25,8 +26,8 @@ func TestARefusalThatWillNotPassIsAboutTheMigration(t *testing.T) {
 				func() { f.run(f.admin, "grantRolesToUser", mongotest.Migrator, "roles", bson.A{"readWrite"}) },
 			},
 			"blocks all users' writes": {
-				func() { f.ok(admin.RunCommand(f.ctx, doc("setUserWriteBlockMode", 1, "global", true)).Err()) },
-				func() { f.ok(admin.RunCommand(f.ctx, doc("setUserWriteBlockMode", 1, "global", false)).Err()) },
+				func() { f.ok(admin.RunCommand(f.ctx, store.Doc("setUserWriteBlockMode", 1, "global", true)).Err()) },
+				func() { f.ok(admin.RunCommand(f.ctx, store.Doc("setUserWriteBlockMode", 1, "global", false)).Err()) },
 			},
 			"has become a view": {
 				func() { f.run(f.admin, "drop", "accounts"); f.run(f.admin, "create", "accounts", "viewOn", "other") },
@@ -35,12 +36,12 @@ func TestARefusalThatWillNotPassIsAboutTheMigration(t *testing.T) {
 		} {
 			batch := f.batch(0, f.put(account(1, 1, "secret")))
 			step.harm()
-			f.ok(f.side.routers.Refresh(f.ctx))
+			f.ok(f.side.Routers.Refresh(f.ctx))
 			err := f.side.Apply(f.ctx, batch)
 			lasting, ok := errors.AsType[*side.MigrationError](err)
 			f.require(ok && strings.Contains(lasting.Cause, cause) && !strings.Contains(err.Error(), "secret"), "where MongoDB %s, replay gave %v", cause, err)
 			step.mend()
-			f.ok(f.side.routers.Refresh(f.ctx))
+			f.ok(f.side.Routers.Refresh(f.ctx))
 			f.ok(f.side.Apply(f.ctx, batch))
 		}
 	})

@@ -9,6 +9,8 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -16,8 +18,8 @@ import (
 // removeRetired removes at the end the fields of the columns that were dropped while the side was live. Until then they could bring back one that was dropped by mistake.
 // A large collection takes many calls, so a control document says how far the pass has come.
 func (s *Side) removeRetired(ctx context.Context, t *record.Table) error {
-	c := s.collectionOf(t)
-	updates := updatesOf(c.Codec.Retiring())
+	c := s.CollectionOf(t)
+	updates := shape.UpdatesOf(c.Codec.Retiring())
 	if len(updates) == 0 {
 		return nil
 	}
@@ -25,35 +27,35 @@ func (s *Side) removeRetired(ctx context.Context, t *record.Table) error {
 		From bson.Raw `bson:"from,omitempty"`
 		Done bool     `bson:"done"`
 	}
-	noted := doc("_id", s.id("retired", c.Name()))
-	if err := s.control.FindOne(ctx, noted).Decode(&pass); ignoringErr(err, mongo.ErrNoDocuments) != nil || pass.Done {
+	noted := store.Doc("_id", s.ID("retired", c.Name()))
+	if err := s.Control.FindOne(ctx, noted).Decode(&pass); store.IgnoringErr(err, mongo.ErrNoDocuments) != nil || pass.Done {
 		return err
 	}
-	admit := func(v *view) error {
-		if v.Migration != s.config.Migration {
-			return errOtherMigration
+	admit := func(v *store.View) error {
+		if v.Migration != s.Config.Migration {
+			return store.ErrOtherMigration
 		}
 		return nil
 	}
 	note := func(ctx context.Context) error {
-		_, err := s.control.ReplaceOne(ctx, noted, pass, options.Replace().SetUpsert(true))
+		_, err := s.Control.ReplaceOne(ctx, noted, pass, options.Replace().SetUpsert(true))
 		return err
 	}
-	rest := walk{from: pass.From}
-	err := rest.resume(ctx, c, proofreadRows, func(ids bson.A) error {
-		pass.From = rest.from
-		_, err := s.withTicket(ctx, ticketed{admit: admit, work: note})
-		for some := range slices.Chunk(ids, fillRows) {
+	rest := store.Walk{From: pass.From}
+	err := rest.Resume(ctx, c, shape.ProofreadRows, func(ids bson.A) error {
+		pass.From = rest.From
+		_, err := s.WithTicket(ctx, store.Ticketed{Admit: admit, Work: note})
+		for some := range slices.Chunk(ids, shape.FillRows) {
 			if err == nil {
-				err = s.updateLive(ctx, c, some, updates, admit)
+				err = s.UpdateLive(ctx, c, some, updates, admit)
 			}
 		}
 		return err
 	})
 	if pass.Done = true; err == nil {
-		_, err = s.withTicket(ctx, ticketed{admit: admit, work: note})
+		_, err = s.WithTicket(ctx, store.Ticketed{Admit: admit, Work: note})
 	}
-	if err = ignoringErr(err, side.ErrNotPrepared); err != nil { // With no tickets left, another call has done it.
+	if err = store.IgnoringErr(err, side.ErrNotPrepared); err != nil { // With no tickets left, another call has done it.
 		return fmt.Errorf("remove the fields of the dropped columns of table %q: %w", t.Name, err)
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/lossy"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -25,7 +26,7 @@ type writeKind struct {
 }
 
 func credit(ctx context.Context, db *mongo.Database, id int) error {
-	_, err := db.Collection("accounts").UpdateByID(ctx, id, doc("$inc", doc("balance", 100)))
+	_, err := db.Collection("accounts").UpdateByID(ctx, id, store.Doc("$inc", store.Doc("balance", 100)))
 	return err
 }
 
@@ -98,7 +99,7 @@ func TestTheManualNeverCallsAnAppliedWriteNotApplied(t *testing.T) {
 				cut <- struct{}{}
 				err := <-outcome
 				var account struct{ Balance int }
-				f.ok(f.admin.Collection("accounts").FindOne(f.ctx, doc("_id", id)).Decode(&account))
+				f.ok(f.admin.Collection("accounts").FindOne(f.ctx, store.Doc("_id", id)).Decode(&account))
 				refused := f.saysNotApplied(kind, err)
 				f.require(account.Balance == 0 && err != nil || account.Balance == 100 && !refused,
 					"%s, with the reply to %s lost until %v: the balance is %d after %v", kind.column, kind.marker, steps[:taken], account.Balance, err)

@@ -7,6 +7,8 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -30,7 +32,7 @@ func TestWorkUnderAnOldPlan(t *testing.T) {
 func (f *fixture) revised(t *record.Table) *fixture {
 	f.Helper()
 	mapped, problems := mapping.Apply([]*record.Table{t}, nil)
-	f.ok(refusal(problems))
+	f.ok(store.Refusal(problems))
 	next := *f
 	next.table, next.config.Tables = mapped[0], mapped
 	f.ok(f.side.DropIndexes(f.ctx, f.table, next.table))
@@ -42,7 +44,7 @@ func (f *fixture) revised(t *record.Table) *fixture {
 
 func (f *fixture) wantOldPlan(err error) {
 	f.Helper()
-	f.require(errors.Is(err, errOldPlan), "got error %v, want a refusal of the old plan", err)
+	f.require(errors.Is(err, store.ErrOldPlan), "got error %v, want a refusal of the old plan", err)
 }
 
 func (f *fixture) execute(ops ...record.Op) side.Outcome {
@@ -63,7 +65,7 @@ func accountsWithUniqueNotes(notNull bool) *record.Table {
 
 func (f *fixture) indexNames() (names []string) {
 	f.Helper()
-	built, err := f.side.builtIndexes(f.ctx, f.side.collectionOf(f.table))
+	built, err := f.side.BuiltIndexes(f.ctx, f.side.CollectionOf(f.table))
 	f.ok(err)
 	for _, index := range built {
 		names = append(names, index.Name)
@@ -80,7 +82,7 @@ func lateEditIsRefused(t *testing.T, c *mongotest.Cluster) {
 	f.ok(f.apply(f.put(rows[0]), f.put(rows[1]), f.put(rows[2])))
 	f.wantOldPlan(dropped.side.Edit(f.ctx, dropped.table, removal))
 	// This is an edit that was paused after its first look at the state.
-	f.wantOldPlan(dropped.side.wipe(f.ctx, dropped.side.collectionOf(dropped.table), func(*view) error { return nil }))
+	f.wantOldPlan(dropped.side.Wipe(f.ctx, dropped.side.CollectionOf(dropped.table), func(*store.View) error { return nil }))
 	f.wantRows(rows...)
 }
 
@@ -93,7 +95,7 @@ func lateLoadIsRefused(t *testing.T, c *mongotest.Cluster) {
 	_, err := old.side.Load(f.ctx, old.loadOf(short(2)))
 	f.wantOldPlan(err)
 	f.okay(f.side.Load(f.ctx, f.loadOf(account(2, 1, "old"))))
-	f.ok(f.admin.Collection("accounts").FindOne(f.ctx, doc("_id", 2, "balance", 1, "note", "new")).Err())
+	f.ok(f.admin.Collection("accounts").FindOne(f.ctx, store.Doc("_id", 2, "balance", 1, "note", "new")).Err())
 }
 
 func lateGatewayIsRefused(t *testing.T, c *mongotest.Cluster) {
@@ -110,11 +112,11 @@ func lateGatewayIsRefused(t *testing.T, c *mongotest.Cluster) {
 func lateDropMissesTheNewIndex(t *testing.T, c *mongotest.Cluster) {
 	first := newFixture(t, c, accountsWithUniqueNotes(true)).live()
 	notes, id := first.admin.Collection("accounts"), 0
-	first.okay(notes.InsertOne(first.ctx, doc("_id", id, "note", "taken")))
+	first.okay(notes.InsertOne(first.ctx, store.Doc("_id", id, "note", "taken")))
 	wantRule := func() {
 		t.Helper()
 		id++
-		_, err := notes.InsertOne(first.ctx, doc("_id", id, "note", "taken"))
+		_, err := notes.InsertOne(first.ctx, store.Doc("_id", id, "note", "taken"))
 		first.require(mongo.IsDuplicateKeyError(err), "a duplicate got the error %v", err)
 	}
 	var dropped []string
@@ -143,8 +145,8 @@ func lateBuildIsUndone(t *testing.T, c *mongotest.Cluster) {
 	f := old.revised(accounts())
 	f.ok(f.side.BuildIndexes(f.ctx, f.table))
 	want := f.indexNames()
-	collection := old.side.collectionOf(old.table)
-	f.ok(old.side.createIndexes(f.ctx, collection, 1, collection.indexPlan().Indexes...))
+	collection := old.side.CollectionOf(old.table)
+	f.ok(old.side.CreateIndexes(f.ctx, collection, 1, shape.IndexPlan(collection).Indexes...))
 	f.ok(f.side.UndoLateWork(f.ctx))
 	f.require(slices.Equal(f.indexNames(), want), "the indexes are %v, want %v", f.indexNames(), want)
 }
@@ -155,8 +157,8 @@ func lateBuildDropsNoLiveRule(t *testing.T, c *mongotest.Cluster) {
 	f.ok(f.side.Retire(f.ctx, true))
 	notes := f.admin.Collection("accounts")
 	f.ok(notes.Indexes().DropAll(f.ctx))
-	f.ok(f.side.buildAll(f.ctx, f.side.collectionOf(f.table), gate{Generation: 1}))
-	_, err := notes.InsertMany(f.ctx, []any{doc("_id", 1, "note", "taken"), doc("_id", 2, "note", "taken")})
+	f.ok(f.side.BuildAll(f.ctx, f.side.CollectionOf(f.table), store.Gate{Generation: 1}))
+	_, err := notes.InsertMany(f.ctx, []any{store.Doc("_id", 1, "note", "taken"), store.Doc("_id", 2, "note", "taken")})
 	f.require(mongo.IsDuplicateKeyError(err), "a duplicate got the error %v", err)
 }
 
@@ -165,20 +167,20 @@ func lateReshapeKeepsTheValidator(t *testing.T, c *mongotest.Cluster) {
 	f := old.revised(accounts())
 	wantValidator := func() {
 		t.Helper()
-		_, err := f.admin.Collection("accounts").InsertOne(f.ctx, doc("_id", 1, "stray", true))
-		f.require(hasCode(err, 121), "a document with an unknown field got the error %v", err)
+		_, err := f.admin.Collection("accounts").InsertOne(f.ctx, store.Doc("_id", 1, "stray", true))
+		f.require(store.HasCode(err, 121), "a document with an unknown field got the error %v", err)
 	}
 	f.ok(f.side.ReadyToSeal(f.ctx))
-	standby, err := f.side.view(f.ctx)
+	standby, err := f.side.View(f.ctx)
 	f.ok(err)
 	f.ok(f.side.Reshape(f.ctx)) // a recopy that is about to lose to the cutover
 	f.moveFence(side.Sealed, side.Live)
 	wantValidator()
 	f.wantOldPlan(old.side.Reshape(f.ctx))
-	err = old.side.changeValidators(f.ctx, &standby.state, refusesSourceSpellings, old.side.tables, nil)
+	err = old.side.ChangeValidators(f.ctx, &standby.State, store.RefusesSourceSpellings, old.side.Tables, nil)
 	f.require(err != nil, "a call that was paused before the cutover went through")
 	wantValidator()
-	f.okay(durably(f.ctx, f.admin, doc("collMod", "accounts", "validator", doc()))) // one that was paused on the wire
+	f.okay(store.Durably(f.ctx, f.admin, store.Doc("collMod", "accounts", "validator", store.Doc()))) // one that was paused on the wire
 	f.ok(f.side.UndoLateWork(f.ctx))
 	wantValidator()
 }
@@ -186,7 +188,7 @@ func lateReshapeKeepsTheValidator(t *testing.T, c *mongotest.Cluster) {
 // An earlier release stores no plan, and no roster.
 func stateWithoutAPlanIsTaken(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c, accountsWithUniqueNotes(true)).live()
-	f.okay(f.admin.Collection(mapping.ReservedPrefix).UpdateByID(f.ctx, stateID, doc("$unset", doc("plan", 1, "planAlone", 1))))
+	f.okay(f.admin.Collection(mapping.ReservedPrefix).UpdateByID(f.ctx, store.StateID, store.Doc("$unset", store.Doc("plan", 1, "planAlone", 1))))
 	want := f.indexNames()
 	f.config.PlanRevision = 7
 	f.side = f.open()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
+	"github.com/tidemark/tidemark/internal/connector/mongo/serve"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -33,8 +34,8 @@ func TestGatewayThatCannotReadRightsHonoursNoRevokedOne(t *testing.T) {
 			}
 			return make(access.Rights, 3), nil
 		}
-		const patience = readingOverdue / 2
-		var known sharedReading[access.Rights]
+		const patience = serve.ReadingOverdue / 2
+		var known serve.SharedReading[access.Rights]
 		for i, step := range []struct {
 			after, waits time.Duration
 			read         rightsReader
@@ -46,27 +47,27 @@ func TestGatewayThatCannotReadRightsHonoursNoRevokedOne(t *testing.T) {
 			{0, 0, hang, 2},
 			{2 * time.Second, callTime, hang, 0},
 			{6 * time.Second, 0, fail, 0},
-			{6 * time.Second, 2 * readingOverdue, failOver, 3},
+			{6 * time.Second, 2 * serve.ReadingOverdue, failOver, 3},
 			{6 * time.Second, callTime, ofUsers(4, 5700*time.Millisecond), 0},
-			{0, 3 * readingOverdue / 2, ofUsers(4, 5700*time.Millisecond), 4}, // slow readings serve the calls that have waited for them
+			{0, 3 * serve.ReadingOverdue / 2, ofUsers(4, 5700*time.Millisecond), 4}, // slow readings serve the calls that have waited for them
 		} {
 			time.Sleep(step.after)
 			began := time.Now()
 			ctx, cancel := context.WithTimeout(t.Context(), callTime)
-			rights, err := known.since(ctx, known.arrive(), patience, step.read)
+			rights, err := known.Since(ctx, known.Arrive(), patience, step.read)
 			if cancel(); len(rights) != step.users || (err != nil) != (step.users == 0) || time.Since(began) != step.waits {
 				t.Errorf("step %d gave the rights of %d users after %v (%v)", i, len(rights), time.Since(began), err)
 			}
 		}
-		time.Sleep(readingTimeout)
+		time.Sleep(serve.ReadingTimeout)
 		for i, read := range []rightsReader{ofUsers(5, 0), fail, hang} { // as on a replica set
 			ctx, cancel := context.WithTimeout(t.Context(), callTime)
-			rights, err := known.since(ctx, known.arrive(), 0, read)
+			rights, err := known.Since(ctx, known.Arrive(), 0, read)
 			if cancel(); (err == nil) != (i == 0) {
 				t.Errorf("without patience, step %d gave the rights of %d users (%v)", i, len(rights), err)
 			}
 		}
-		time.Sleep(readingTimeout) // for the last readings to end
+		time.Sleep(serve.ReadingTimeout) // for the last readings to end
 	})
 }
 
@@ -78,7 +79,7 @@ func TestGatewayGivesOnlyRetryableRefusalsWhileTheConfigServersFailOver(t *testi
 	primary, err := c.Config.Primary(f.ctx)
 	f.ok(err)
 	f.ok(primary.Pause())
-	time.Sleep(readingStale) // What was read before is now of no use.
+	time.Sleep(serve.ReadingStale) // What was read before is now of no use.
 	for {
 		err := f.execute(f.op(record.Get, 1, nil)).Err
 		if err == nil {

@@ -9,12 +9,12 @@ import (
 // Risks implements side.Lifecycle.
 func (s *Side) Risks(ctx context.Context) ([]side.Problem, error) {
 	return side.FindProblems(ctx, // One finder a line.
-		s.unlistedShards,
+		s.UnlistedShards,
 		s.movingDocuments,
 		s.reusedKeys,
 		s.piecemealVersions,
-		s.unkeptChecks,
-		s.fence.fenceRisks,
-		s.fence.bypassRisks,
+		s.UnkeptChecks,
+		s.FenceRisks,
+		s.BypassRisks,
 	)
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/guard"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
@@ -35,13 +36,13 @@ func restoreToTheMakingOfARoll(t *testing.T, twin int) {
 		f.okay(c.Sets[1].Primary(f.ctx))
 	}
 	const midway = "hangBeforeCommitOnShardingCatalog"
-	f.okay(home.Run(f.ctx, doc("configureFailPoint", midway, "mode", doc("skip", twin))))
+	f.okay(home.Run(f.ctx, store.Doc("configureFailPoint", midway, "mode", store.Doc("skip", twin))))
 	made := make(chan error, 1)
 	go func() { made <- f.side.CallRoll(f.ctx) }()
-	f.okay(home.Run(f.ctx, doc("waitForFailPoint", midway, "timesEntered", 1, "maxTimeMS", 60_000)))
+	f.okay(home.Run(f.ctx, store.Doc("waitForFailPoint", midway, "timesEntered", 1, "maxTimeMS", 60_000)))
 	backup := t.TempDir() + "/data"
 	restart(func() error { return os.CopyFS(backup, os.DirFS(added.DataDir())) })
-	f.okay(home.Run(f.ctx, doc("configureFailPoint", midway, "mode", "off")))
+	f.okay(home.Run(f.ctx, store.Doc("configureFailPoint", midway, "mode", "off")))
 	<-made
 	for range 2 { // One makes sure of the roll, and the next calls it.
 		f.ok(persist(f.ctx, func() error { return f.side.CallRoll(f.ctx) }))
@@ -64,7 +65,7 @@ func restoreToTheMakingOfARoll(t *testing.T, twin int) {
 	f.ok(f.side.RenewLog(f.ctx, 0))
 	awaitCall(nil)
 	f.ok(f.side.Retire(f.ctx, true))
-	left, err := f.side.db.ListCollectionNames(f.ctx, doc("name", doc("$regex", "roll")))
+	left, err := f.side.DB.ListCollectionNames(f.ctx, store.Doc("name", store.Doc("$regex", "roll")))
 	f.require(err == nil && len(left) == 1, "the rolls %q are left, want only the one that the shard holds back: %v", left, err)
 }
 
@@ -115,6 +116,6 @@ func wantWitnessFrom(t *testing.T, call func(*fixture) error) {
 	f.ok(persist(f.ctx, func() error {
 		err := f.side.CallRoll(f.ctx)
 		f.require(err != nil, "the restored shard passed the roll call")
-		return ignoringErr(err, side.ErrLostData)
+		return store.IgnoringErr(err, side.ErrLostData)
 	}))
 }

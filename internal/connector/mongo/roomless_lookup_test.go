@@ -7,6 +7,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
@@ -23,7 +24,7 @@ func TestLookupThatIsGivenNoRoomIsBounded(t *testing.T) {
 	f.ok(err)
 	request := side.LookupRequest{Table: f.table}
 	for id := range int64(12) {
-		f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, doc("_id", id, "note", slices.Repeat(bson.A{huge}, 1000))))
+		f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, store.Doc("_id", id, "note", slices.Repeat(bson.A{huge}, 1000))))
 		request.Keys = append(request.Keys, f.key(id))
 	}
 	entries, _, verdict := f.side.Lookup(f.ctx, request)

@@ -21,10 +21,10 @@ func TestTheScrubReadsSecondariesUnlessOneIsFrozen(t *testing.T) {
 	for range 10 {
 		scan()
 	}
-	f.require(f.side.secondaries.failed.Load() == nil, "sound secondaries were given up")
+	f.require(f.side.Secondaries.Failed.Load() == nil, "sound secondaries were given up")
 	f.ok(secondary.Pause())
 	defer func() { f.ok(secondary.Resume()) }()
-	for f.side.secondaries.failed.Load() == nil {
+	for f.side.Secondaries.Failed.Load() == nil {
 		f.require(stored < 60, "no scan went to the frozen secondary")
 		scan()
 	}

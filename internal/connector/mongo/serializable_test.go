@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/keylock"
 	"github.com/tidemark/tidemark/internal/connector/mongo/session"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -74,7 +75,7 @@ func transactionsAreSerializable(t *testing.T, c *mongotest.Cluster) {
 			race(gateways, func(me int64) side.Txn {
 				return side.Txn{f.op(record.Put, a, account(a, me, "")), f.op(record.Put, a+1, account(a+1, 1-me, ""))}
 			})
-			count, err := f.admin.Collection("accounts").CountDocuments(f.ctx, doc("_id", doc("$in", []int64{a, a + 1}), "balance", 1))
+			count, err := f.admin.Collection("accounts").CountDocuments(f.ctx, store.Doc("_id", store.Doc("$in", []int64{a, a + 1}), "balance", 1))
 			f.require(err == nil && count == 1, "%d rows have the balance that each transaction gave to one (%v)", count, err)
 		}
 	}
@@ -92,7 +93,7 @@ func transactionsAreSerializable(t *testing.T, c *mongotest.Cluster) {
 	other.side = f.open()
 	rounds(300)
 	for _, name := range []string{keylock.Collection, keylock.Spread} {
-		left, err := f.admin.Collection(name).CountDocuments(f.ctx, doc("_id", doc("$type", "long")))
+		left, err := f.admin.Collection(name).CountDocuments(f.ctx, store.Doc("_id", store.Doc("$type", "long")))
 		f.require(err == nil && left == 0, "%d locks are left in %s (%v)", left, name, err)
 	}
 }
@@ -100,14 +101,14 @@ func transactionsAreSerializable(t *testing.T, c *mongotest.Cluster) {
 // runLate runs a gateway's transaction on a snapshot from before meanwhile, and wants it to meet a lock.
 func (f *fixture) runLate(late side.Txn, meanwhile func()) {
 	f.Helper()
-	_, err := f.side.sessions.Transact(f.ctx, forApplication, func(ctx context.Context) error {
-		v, err := f.side.readView(ctx)
+	_, err := f.side.Sessions.Transact(f.ctx, store.ForApplication, func(ctx context.Context) error {
+		v, err := f.side.ReadView(ctx)
 		f.ok(err)
 		meanwhile()
-		return f.side.newGroup(&v.state, 1<<20).execute(ctx, []side.Txn{late}, make([]side.Outcome, 1), false)
+		return f.side.NewGroup(&v.State, 1<<20).Execute(ctx, []side.Txn{late}, make([]side.Outcome, 1), false)
 	})
 	const writeConflict = 112
-	f.require(session.Aborted(err) && hasCode(err, writeConflict), "got error %v, want a write conflict", err)
+	f.require(session.Aborted(err) && store.HasCode(err, writeConflict), "got error %v, want a write conflict", err)
 }
 
 // A lock's holder has committed and left nothing, after the other transaction took its snapshot.

@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/connector/mongo/session"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -23,7 +24,7 @@ import (
 func (f *fixture) awaitOperation(filter bson.D) {
 	f.Helper()
 	for {
-		found, err := call.Operations(f.ctx, f.side.admin, false, filter)
+		found, err := call.Operations(f.ctx, f.side.Admin, false, filter)
 		if f.ok(err); len(found) > 0 {
 			return
 		}
@@ -33,15 +34,15 @@ func (f *fixture) awaitOperation(filter bson.D) {
 // delayCommit makes the next commit late on the shard that is not the database's home, and returns its primary.
 func (f *fixture) delayCommit(by time.Duration) *mongotest.Process {
 	var home struct{ Primary string }
-	f.ok(f.cluster.Admin.Database("config").Collection("databases").FindOne(f.ctx, doc("_id", f.database.Name)).Decode(&home))
+	f.ok(f.cluster.Admin.Database("config").Collection("databases").FindOne(f.ctx, store.Doc("_id", f.database.Name)).Decode(&home))
 	away := f.cluster.Sets[0]
 	if away.Name == home.Primary {
 		away = f.cluster.Sets[1]
 	}
 	primary, err := away.Primary(f.ctx)
 	f.ok(err)
-	f.okay(primary.Run(f.ctx, doc("configureFailPoint", "failCommand", "mode", doc("times", 1),
-		"data", doc("failCommands", bson.A{"commitTransaction"}, "blockConnection", true, "blockTimeMS", by.Milliseconds(), "failInternalCommands", true))))
+	f.okay(primary.Run(f.ctx, store.Doc("configureFailPoint", "failCommand", "mode", store.Doc("times", 1),
+		"data", store.Doc("failCommands", bson.A{"commitTransaction"}, "blockConnection", true, "blockTimeMS", by.Milliseconds(), "failInternalCommands", true))))
 	return primary
 }
 
@@ -57,11 +58,11 @@ func (f *fixture) wantSwitchAfter(step side.FenceStep, commit func(rows []record
 	go func() { committed <- commit(rows) }()
 	for stored := int64(0); stored == 0; {
 		var err error
-		stored, err = f.admin.Collection("accounts").CountDocuments(f.ctx, doc())
+		stored, err = f.admin.Collection("accounts").CountDocuments(f.ctx, store.Doc())
 		f.ok(err)
 	}
 	at := f.moveFence(step)
-	stored, err := f.admin.Collection("accounts").CountDocuments(f.ctx, doc())
+	stored, err := f.admin.Collection("accounts").CountDocuments(f.ctx, store.Doc())
 	f.require(err == nil && int(stored) == len(rows), "at the step %v, a plain read finds %d of %d rows (%v)", step, stored, len(rows), err)
 	// A barrier may end the session of a commit that is this late. The rows are whole all the same.
 	err = <-committed
@@ -111,16 +112,16 @@ func TestSwitchWaitsForACommitOnEveryShard(t *testing.T) {
 		db := f.live().entrances()[0]
 		f.wantFreezeAfter(func(rows []record.Row) error {
 			ctx := f.begin(db)
-			_, err := db.Collection("_tidemark").UpdateByID(ctx, f.config.Migration+"/guard/ticket/7", doc("$inc", doc("touched", 1)))
+			_, err := db.Collection("_tidemark").UpdateByID(ctx, f.config.Migration+"/guard/ticket/7", store.Doc("$inc", store.Doc("touched", 1)))
 			return errors.Join(err, insertAll(ctx, db, rows), mongo.SessionFromContext(ctx).CommitTransaction(ctx))
 		})
 	})
 	t.Run("OfReplay", func(t *testing.T) {
 		f := newFixture(t, c).copying().copied()
 		f.wantSwitchAfter(side.Sealed, func(rows []record.Row) error {
-			_, err := f.side.withTicket(f.ctx, ticketed{
-				admit: func(v *view) error { return v.standingBy(f.config.Migration) },
-				work:  func(ctx context.Context) error { return insertAll(ctx, f.side.db, rows) },
+			_, err := f.side.WithTicket(f.ctx, store.Ticketed{
+				Admit: func(v *store.View) error { return v.StandingBy(f.config.Migration) },
+				Work:  func(ctx context.Context) error { return insertAll(ctx, f.side.DB, rows) },
 			})
 			return err
 		})
@@ -185,13 +186,13 @@ func freezeEndsFormerWritersCommand(t *testing.T, c *mongotest.Cluster) {
 	f.okay(accounts.InsertOne(f.ctx, accountDocument(1)))
 	outcome := make(chan error, 1)
 	// A transaction of Tidemark's user keeps the update waiting.
-	holder := f.begin(f.side.db)
-	f.okay(f.side.db.Collection("accounts").DeleteOne(holder, doc("_id", 1)))
+	holder := f.begin(f.side.DB)
+	f.okay(f.side.DB.Collection("accounts").DeleteOne(holder, store.Doc("_id", 1)))
 	go func() {
-		_, err := accounts.UpdateByID(f.ctx, 1, doc("$inc", doc("balance", 50)))
+		_, err := accounts.UpdateByID(f.ctx, 1, store.Doc("$inc", store.Doc("balance", 50)))
 		outcome <- err
 	}()
-	f.awaitOperation(doc("op", "update", "ns", f.database.Name+".accounts"))
+	f.awaitOperation(store.Doc("op", "update", "ns", f.database.Name+".accounts"))
 	f.run(f.admin, "updateUser", "demoted", "roles", bson.A{"read"})
 	f.moveFence(side.Frozen)
 	f.ok(mongo.SessionFromContext(holder).AbortTransaction(f.ctx))
@@ -202,27 +203,27 @@ func freezeEndsFormerWritersCommand(t *testing.T, c *mongotest.Cluster) {
 // MongoDB lists a command of over 1 kB as a text, unless it is asked not to.
 func freezeEndsFormerWritersLargeCommands(t *testing.T, c *mongotest.Cluster) {
 	f := withAudit(newFixture(t, c)).live()
-	db, large := f.addUser(f.database.Name, "demoted", "readWrite")[0], doc("$set", doc("note", strings.Repeat("x", 2000)))
+	db, large := f.addUser(f.database.Name, "demoted", "readWrite")[0], store.Doc("$set", store.Doc("note", strings.Repeat("x", 2000)))
 	f.okay(db.Collection("accounts").InsertOne(f.ctx, accountDocument(1)))
 	f.okay(db.Collection("audit").InsertOne(f.ctx, accountDocument(1)))
-	slow := doc("$function", doc("lang", "js", "args", bson.A{"$_id"}, "body", "function(id) { sleep(60000); return true }"))
+	slow := store.Doc("$function", store.Doc("lang", "js", "args", bson.A{"$_id"}, "body", "function(id) { sleep(60000); return true }"))
 	commands := map[string]bson.D{
-		"findAndModify": doc("findAndModify", "accounts", "query", doc("_id", 1, "$expr", slow), "update", large),
-		"findandmodify": doc("findandmodify", "accounts", "query", doc("_id", 1, "$expr", slow), "update", large),
-		"merge":         doc("aggregate", "audit", "cursor", doc(), "pipeline", bson.A{doc("$match", doc("$expr", slow)), large, doc("$merge", "accounts")}),
+		"findAndModify": store.Doc("findAndModify", "accounts", "query", store.Doc("_id", 1, "$expr", slow), "update", large),
+		"findandmodify": store.Doc("findandmodify", "accounts", "query", store.Doc("_id", 1, "$expr", slow), "update", large),
+		"merge":         store.Doc("aggregate", "audit", "cursor", store.Doc(), "pipeline", bson.A{store.Doc("$match", store.Doc("$expr", slow)), large, store.Doc("$merge", "accounts")}),
 	}
 	outcomes := make(chan error, len(commands))
 	for name, command := range commands {
 		go func() {
-			outcomes <- db.RunCommand(f.ctx, append(command, doc("comment", f.database.Name+name)...)).Err()
+			outcomes <- db.RunCommand(f.ctx, append(command, store.Doc("comment", f.database.Name+name)...)).Err()
 		}()
-		f.awaitOperation(doc("command.comment", f.database.Name+name))
+		f.awaitOperation(store.Doc("command.comment", f.database.Name+name))
 	}
 	f.run(f.admin, "updateUser", "demoted", "roles", bson.A{"read"})
 	f.moveFence(side.Frozen)
 	for range commands {
 		err := <-outcomes
-		f.require(err != nil && !hasCode(err, codeValidationFailed), "a command went on after the freeze, and gave %v", err)
+		f.require(err != nil && !store.HasCode(err, codeValidationFailed), "a command went on after the freeze, and gave %v", err)
 	}
 	f.wantRows(account(1, 0, "x"))
 }
@@ -234,16 +235,16 @@ func freezeSparesOtherTransactions(t *testing.T, c *mongotest.Cluster) {
 func freezeEndsOnlyAReadersTransaction(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c).live()
 	reader := f.addUser(f.database.Name, "report", "read")[0]
-	f.okay(reader.Collection("accounts").CountDocuments(f.begin(reader), doc()))
+	f.okay(reader.Collection("accounts").CountDocuments(f.begin(reader), store.Doc()))
 	f.wantOthersSpared(t)
 }
 
 func (f *fixture) wantOthersSpared(t *testing.T) {
 	other := withAudit(newFixture(t, f.cluster))
 	commit := other.inserted(other.entrances()[0], "audit", 1)
-	v, err := f.side.view(f.ctx)
+	v, err := f.side.View(f.ctx)
 	f.ok(err)
-	fence := f.side.fence.access(&v.state).(access.Fence)
+	fence := f.side.Access(&v.State).(access.Fence)
 	fence.Doubt = testLimit // A busy machine may need long for the proof.
 	f.ok(fence.Close(f.ctx, access.None, f.attempt, true))
 	f.ok(commit())
@@ -273,7 +274,7 @@ func TestFreezeThatIsGivenUpLeavesNoLock(t *testing.T) {
 	c := mongotest.New(t, mongotest.Options{Shards: 1, Members: 3, CacheGiB: 0.25})
 	f := newFixture(t, c).live()
 	reader, db := f.addUser(f.database.Name, "report", "read")[0], f.entrances()[0]
-	f.okay(reader.Collection("accounts").CountDocuments(f.begin(reader), doc()))
+	f.okay(reader.Collection("accounts").CountDocuments(f.begin(reader), store.Doc()))
 	secondary := f.secondary()
 	f.ok(secondary.Pause())
 	defer func() { f.ok(secondary.Resume()) }()
@@ -287,10 +288,10 @@ func TestFreezeThatIsGivenUpLeavesNoLock(t *testing.T) {
 	}()
 	waiting, cancel := context.WithTimeout(f.ctx, 15*time.Second)
 	defer cancel()
-	queued := doc("waitingForLock", true)
+	queued := store.Doc("waitingForLock", true)
 	// On a busy machine the freeze may have stopped waiting for the lock before a listing shows it.
 	_ = retry.Until(waiting, func() (bool, error) {
-		found, err := call.Operations(waiting, f.side.admin, false, queued)
+		found, err := call.Operations(waiting, f.side.Admin, false, queued)
 		return len(found) > 0, err
 	})
 	giveUp()
@@ -303,7 +304,7 @@ func TestFreezeThatIsGivenUpLeavesNoLock(t *testing.T) {
 	writing, stop := context.WithTimeout(f.ctx, 15*time.Second)
 	defer stop()
 	f.ok(persist(writing, func() error {
-		_, err := db.Collection("accounts").DeleteOne(writing, doc("_id", 1))
+		_, err := db.Collection("accounts").DeleteOne(writing, store.Doc("_id", 1))
 		return err
 	}))
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
@@ -19,9 +20,9 @@ func largeTableGetsItsShardIndexLast(t *testing.T, c *mongotest.Cluster) {
 	f.require(!arrange(side.Size{Rows: 1e6, Bytes: 3e8}) && arrange(side.Size{Rows: 1e8, Bytes: 3e10}), "the table's size does not decide")
 	f.side = f.open()
 	indexed := func() bool {
-		built, err := f.side.builtIndexes(f.ctx, f.side.collectionOf(f.table))
+		built, err := f.side.BuiltIndexes(f.ctx, f.side.CollectionOf(f.table))
 		f.ok(err)
-		return slices.ContainsFunc(built, func(index builtIndex) bool { return index.Key[0].Value == "hashed" })
+		return slices.ContainsFunc(built, func(index shape.BuiltIndex) bool { return index.Key[0].Value == "hashed" })
 	}
 	f.copying()
 	f.require(!indexed(), "the copy keeps the hashed index up")
@@ -29,7 +30,7 @@ func largeTableGetsItsShardIndexLast(t *testing.T, c *mongotest.Cluster) {
 	f.replay(f.puts(manyAccounts(600, 1))...)
 	f.copied()
 	f.require(indexed(), "the copy has ended without the hashed index")
-	f.ok(f.side.dropShardIndex(f.ctx, f.side.collectionOf(f.table)))
+	f.ok(f.side.DropShardIndex(f.ctx, f.side.CollectionOf(f.table)))
 	f.require(indexed(), "a late wipe has dropped the hashed index")
 	f.moveChunk(1)
 	f.wantRows(manyAccounts(600, 1)...)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/connector/mongo/changestream"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -26,8 +27,8 @@ func TestLogNeverPassesTheWritesOfANewShard(t *testing.T) {
 
 	f.ok(c.AddShard(f.ctx))
 	f.moveChunk(1)
-	f.okay(accounts.UpdateByID(f.ctx, 1, doc("$inc", doc("balance", 1))))
-	routed, err := f.side.routers.Shards(f.ctx)
+	f.okay(accounts.UpdateByID(f.ctx, 1, store.Doc("$inc", store.Doc("balance", 1))))
+	routed, err := f.side.Routers.Shards(f.ctx)
 	f.require(err == nil && len(routed) == 2, "the routers know the shards %q (%v)", routed, err)
 	for head := f.head(); ; {
 		batch, err := log.Next(f.ctx)
@@ -53,13 +54,13 @@ func TestLogKeepsADocumentThatItsShardKeyMoves(t *testing.T) {
 	accounts, start := f.admin.Collection("accounts"), f.head()
 	f.ok(call.InParallel(f.ctx, manyAccounts(total, 0), func(ctx context.Context, row record.Row) error {
 		id, _ := row.Next()
-		_, err := accounts.InsertOne(ctx, doc("_id", id.Int(), "balance", id.Int(), "note", "x"))
+		_, err := accounts.InsertOne(ctx, store.Doc("_id", id.Int(), "balance", id.Int(), "note", "x"))
 		if err == nil {
-			_, err = accounts.UpdateOne(ctx, doc("_id", id.Int(), "balance", id.Int()), doc("$inc", doc("balance", total)))
+			_, err = accounts.UpdateOne(ctx, store.Doc("_id", id.Int(), "balance", id.Int()), store.Doc("$inc", store.Doc("balance", total)))
 		}
 		return err
 	}))
-	f.okay(accounts.DeleteOne(f.ctx, doc("_id", 0, "balance", total)))
+	f.okay(accounts.DeleteOne(f.ctx, store.Doc("_id", 0, "balance", total)))
 	rows := map[string]record.Row{}
 	for _, change := range f.changesSince(start) {
 		rows[string(change.Key)] = record.Merge(rows[string(change.Key)], change.Row)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
@@ -20,16 +21,16 @@ func (f *fixture) moveDuringAWrite(to *mongotest.ReplicaSet) error {
 func (f *fixture) moveDuring(to *mongotest.ReplicaSet, meanwhile func()) error {
 	const caughtUp = "migrateThreadHangAtStep5"
 	recipient := to.Members[0]
-	reply, err := recipient.Run(f.ctx, doc("configureFailPoint", caughtUp, "mode", "alwaysOn"))
+	reply, err := recipient.Run(f.ctx, store.Doc("configureFailPoint", caughtUp, "mode", "alwaysOn"))
 	f.ok(err)
 	moved := make(chan error, 1)
 	go func() {
 		moved <- f.cluster.Admin.Database("admin").RunCommand(f.ctx,
-			doc("moveChunk", f.side.namespace("accounts"), "find", doc("_id", int64(7)), "to", to.Name, "_waitForDelete", true)).Err()
+			store.Doc("moveChunk", f.side.Namespace("accounts"), "find", store.Doc("_id", int64(7)), "to", to.Name, "_waitForDelete", true)).Err()
 	}()
-	f.okay(recipient.Run(f.ctx, doc("waitForFailPoint", caughtUp, "timesEntered", reply.Lookup("count").AsInt64()+1, "maxTimeMS", 120_000)))
+	f.okay(recipient.Run(f.ctx, store.Doc("waitForFailPoint", caughtUp, "timesEntered", reply.Lookup("count").AsInt64()+1, "maxTimeMS", 120_000)))
 	meanwhile()
-	f.okay(recipient.Run(f.ctx, doc("configureFailPoint", caughtUp, "mode", "off")))
+	f.okay(recipient.Run(f.ctx, store.Doc("configureFailPoint", caughtUp, "mode", "off")))
 	return <-moved
 }
 
@@ -56,11 +57,11 @@ func TestChunkMovesBehindAShutterWhileReplayWritesIt(t *testing.T) {
 	f.wantShut("ready for a cutover", false)
 	f.ok(f.moveDuringAWrite(c.Sets[0]))
 
-	f.side.fence.ready.Load().until = time.Now() // which does not come
+	f.side.Ready.Load().Until = time.Now() // which does not come
 	f.awaitShut()
 	verdict := f.moveDuringAWrite(c.Sets[1])
 	if verdict != nil { // Only the recipient's log says why.
-		log, err := c.Sets[1].Members[0].Run(f.ctx, doc("getLog", "global"))
+		log, err := c.Sets[1].Members[0].Run(f.ctx, store.Doc("getLog", "global"))
 		f.ok(err)
 		verdict = fmt.Errorf("%w: %s", verdict, regexp.MustCompile(`migrate failed: \w+`).Find(log))
 	}

@@ -12,6 +12,9 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/fence"
+	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
@@ -39,15 +42,15 @@ func (f *fixture) wantShut(when string, shut bool) {
 	f.Helper()
 	accounts := f.admin.Collection("accounts")
 	_, inserted := accounts.InsertOne(f.ctx, accountDocument(-7))
-	f.okay(accounts.DeleteOne(f.ctx, doc("_id", -7)))
-	f.require(shut && hasCode(inserted, codeValidationFailed) || !shut && inserted == nil, "%s, an insert gave %v", when, inserted)
+	f.okay(accounts.DeleteOne(f.ctx, store.Doc("_id", -7)))
+	f.require(shut && store.HasCode(inserted, codeValidationFailed) || !shut && inserted == nil, "%s, an insert gave %v", when, inserted)
 }
 
 // wantShutTo checks that a user whom the roles let through meets the shutter.
 func (f *fixture) wantShutTo(db *mongo.Database) {
 	f.Helper()
 	_, err := db.Collection("accounts").InsertOne(f.ctx, accountDocument(7))
-	f.require(hasCode(err, codeValidationFailed), "an insert into a closed side gave %v", err)
+	f.require(store.HasCode(err, codeValidationFailed), "an insert into a closed side gave %v", err)
 }
 
 func shutterStopsANewUser(t *testing.T, c *mongotest.Cluster) {
@@ -60,7 +63,7 @@ func shutterStopsANewUser(t *testing.T, c *mongotest.Cluster) {
 	f.awaitShut()
 	for _, db := range f.addUser(f.database.Name, "newcomer", "readWrite") {
 		f.wantShutTo(db)
-		_, err := db.Collection("accounts").UpdateByID(f.ctx, 1, doc("$inc", doc("balance", 7)))
+		_, err := db.Collection("accounts").UpdateByID(f.ctx, 1, store.Doc("$inc", store.Doc("balance", 7)))
 		f.wantText(err, "/v1/route")
 	}
 	f.wantRows(account(1, 0, "x"))
@@ -68,26 +71,26 @@ func shutterStopsANewUser(t *testing.T, c *mongotest.Cluster) {
 	f.ok(f.side.ReadyToSeal(f.ctx))
 	f.keep()
 	f.wantShut("ready for a cutover", false)
-	f.side.fence.ready.Load().until = time.Now() // which does not come
+	f.side.Ready.Load().Until = time.Now() // which does not come
 	f.awaitShut()
 	f.moveFence(side.Sealed, side.Live)
 	f.wantShut("live again", false)
-	_, err := f.admin.Collection("accounts").InsertOne(f.ctx, doc("_id", 2, "stray", true))
-	f.require(hasCode(err, codeValidationFailed), "a document with an unknown field got the error %v", err)
+	_, err := f.admin.Collection("accounts").InsertOne(f.ctx, store.Doc("_id", 2, "stray", true))
+	f.require(store.HasCode(err, codeValidationFailed), "a document with an unknown field got the error %v", err)
 
 	f.rolledBack().awaitShut()
 	f.ok(f.side.Retire(f.ctx, false))
-	catalog, err := f.side.catalog(f.ctx)
-	title, _ := catalog["accounts"].validator()
+	catalog, err := f.side.Catalog(f.ctx)
+	title, _ := catalog["accounts"].OwnValidator()
 	f.require(err == nil && title == "", "the end left the validator %q (%v)", title, err)
 }
 
 // awaitShut gives a busy machine the further rounds that the leader would.
 func (f *fixture) awaitShut() {
 	f.Helper()
-	v, err := f.side.view(f.ctx)
+	v, err := f.side.View(f.ctx)
 	f.ok(err)
-	f.ok(persist(f.ctx, func() error { return f.side.fence.keepShutters(f.ctx, &v.state) }))
+	f.ok(persist(f.ctx, func() error { return f.side.KeepShutters(f.ctx, &v.State) }))
 	f.wantShut("closed", true)
 }
 
@@ -96,21 +99,21 @@ func keeperLeavesAFreezeItsOrder(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c).live().rolledBack()
 	f.awaitShut()
 	f.moveFence(side.Sealed, side.Live)
-	before, err := f.side.readView(f.ctx)
+	before, err := f.side.ReadView(f.ctx)
 	f.ok(err)
-	f.okay(f.side.changeState(f.ctx, func(st *state) error {
+	f.okay(f.side.ChangeState(f.ctx, func(st *store.State) error {
 		st.Attempt, st.Step = st.Attempt+1, side.Frozen
 		return nil
 	}))
-	f.ok(persist(f.ctx, func() error { return f.side.fence.keepShutters(f.ctx, &before.state) }))
+	f.ok(persist(f.ctx, func() error { return f.side.KeepShutters(f.ctx, &before.State) }))
 	f.wantShut("before the freeze has taken any right", false)
 }
 
 func shutterEndsAReadersTransaction(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c).live().rolledBack()
 	f.awaitShut()
-	f.okay(durably(f.ctx, f.admin, rules("accounts", doc())))
-	f.okay(f.admin.Collection("accounts").CountDocuments(f.begin(f.admin), doc()))
+	f.okay(store.Durably(f.ctx, f.admin, shape.Rules("accounts", store.Doc())))
+	f.okay(f.admin.Collection("accounts").CountDocuments(f.begin(f.admin), store.Doc()))
 	f.awaitShut()
 }
 
@@ -199,7 +202,7 @@ func bypassSparesAnOwnValidator(t *testing.T, c *mongotest.Cluster) {
 	other := accounts()
 	other.Name = "own"
 	f := newFixture(t, c, accounts(), other).live()
-	f.run(f.admin, "collMod", "own", "validator", doc("balance", doc("$gte", 0)))
+	f.run(f.admin, "collMod", "own", "validator", store.Doc("balance", store.Doc("$gte", 0)))
 	f.rolledBack().awaitShut()
 	both := func(balance int64) error {
 		own := f.put(account(2, balance, "x"))
@@ -215,11 +218,11 @@ func lateShuttersAreMended(t *testing.T, c *mongotest.Cluster) {
 	f.config.GatewayFence = true // which kills no reader
 	f.side = f.open()
 	f.live().rolledBack().awaitShut()
-	f.okay(durably(f.ctx, f.admin, rules("accounts", doc())))
+	f.okay(store.Durably(f.ctx, f.admin, shape.Rules("accounts", store.Doc())))
 	f.awaitShut()
 
 	f.moveFence(side.Sealed, side.Live)
-	f.okay(durably(f.ctx, f.admin, rules("accounts", shutter)))
+	f.okay(store.Durably(f.ctx, f.admin, shape.Rules("accounts", fence.Shutter)))
 	// The gateway holds its write, or calls the side unavailable. The row is not to blame.
 	brief, cancel := context.WithTimeout(f.ctx, time.Second)
 	defer cancel()
@@ -230,13 +233,13 @@ func lateShuttersAreMended(t *testing.T, c *mongotest.Cluster) {
 
 	// With no leader left, the late caller mends its own command. A reader's transaction makes that late.
 	f.rolledBack().awaitShut()
-	f.okay(durably(f.ctx, f.admin, rules("accounts", doc())))
+	f.okay(store.Durably(f.ctx, f.admin, shape.Rules("accounts", store.Doc())))
 	holder := f.begin(f.admin)
-	f.okay(f.admin.Collection("accounts").CountDocuments(holder, doc()))
+	f.okay(f.admin.Collection("accounts").CountDocuments(holder, store.Doc()))
 	late := make(chan error, 1)
-	go func() { late <- f.side.fence.fitShutters(f.ctx) }()
-	f.awaitOperation(doc("ns", doc("$regex", "^"+f.database.Name+`\.`), "waitingForLock", true))
-	f.okay(f.side.changeState(f.ctx, func(st *state) error {
+	go func() { late <- f.side.FitShutters(f.ctx) }()
+	f.awaitOperation(store.Doc("ns", store.Doc("$regex", "^"+f.database.Name+`\.`), "waitingForLock", true))
+	f.okay(f.side.ChangeState(f.ctx, func(st *store.State) error {
 		st.Ended, st.Step = true, side.Live
 		return nil
 	}))
@@ -257,7 +260,7 @@ func lateShutterIsRaisedAfterTheEnd(t *testing.T, c *mongotest.Cluster) {
 	f.moveFence(side.Sealed, side.Live)
 	f.pay()
 	f.ok(f.side.Retire(f.ctx, true))
-	f.okay(durably(f.ctx, f.admin, rules("accounts", shutter)))
+	f.okay(store.Durably(f.ctx, f.admin, shape.Rules("accounts", fence.Shutter)))
 	f.ok(keeper.KeepFence(f.ctx))
 	f.wantShut("after the end", false)
 }
@@ -265,17 +268,17 @@ func lateShutterIsRaisedAfterTheEnd(t *testing.T, c *mongotest.Cluster) {
 func shuttersWaitForTheirRight(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c)
 	change := func(command string) {
-		f.run(c.Admin.Database("admin"), command, "tidemark_"+f.database.Name, "privileges", bson.A{f.on("", bypassAction)})
-		f.ok(f.side.routers.Refresh(f.ctx))
+		f.run(c.Admin.Database("admin"), command, "tidemark_"+f.database.Name, "privileges", bson.A{f.on("", fence.BypassAction)})
+		f.ok(f.side.Routers.Refresh(f.ctx))
 	}
 	change("revokePrivilegesFromRole")
-	f.wantRefused(func(*side.Config) {}, bypassAction)
+	f.wantRefused(func(*side.Config) {}, fence.BypassAction)
 	// The last release began migrations without the right.
 	change("grantPrivilegesToRole")
 	f.live()
 	change("revokePrivilegesFromRole")
 	problems, err := f.side.Check(f.ctx)
-	f.require(err == nil && slices.ContainsFunc(problems, func(p side.Problem) bool { return strings.Contains(p.Fix, bypassAction) }), "check gave %v, %v", problems, err)
+	f.require(err == nil && slices.ContainsFunc(problems, func(p side.Problem) bool { return strings.Contains(p.Fix, fence.BypassAction) }), "check gave %v, %v", problems, err)
 	f.ok(f.side.Rehearse(f.ctx))
 	f.rolledBack().keep()
 	f.ok(f.apply(f.put(account(1, 0, "x"))))
@@ -307,9 +310,9 @@ func TestCutoverWaitsForAShutterThatIsStillComingDown(t *testing.T) {
 	f.ok(f.copying().copied().side.ReadyToSeal(f.ctx))
 	f.moveFence(side.Sealed, side.Live, side.Frozen, side.Closed)
 	holder := f.begin(f.admin)
-	f.okay(f.admin.Collection("accounts").CountDocuments(holder, doc()))
+	f.okay(f.admin.Collection("accounts").CountDocuments(holder, store.Doc()))
 	f.moveFence(side.Standby)
-	f.awaitOperation(doc("desc", "CollModCoordinator"))
+	f.awaitOperation(store.Doc("desc", "CollModCoordinator"))
 	brief, cancel := context.WithTimeout(f.ctx, 3*time.Second)
 	defer cancel()
 	f.require(f.side.ReadyToSeal(brief) != nil, "the side is called ready, and is about to be shut")
@@ -327,18 +330,18 @@ func TestIndexBuildHoldsUpNeitherAFreezeNorAnOpening(t *testing.T) {
 	f := newFixture(t, c, accounts(), other).live()
 	const failPoint = "hangAfterIndexBuildFirstDrain" // a build that waits there can be called off, as a real one can
 	hang := func(mode string) {
-		f.okay(c.Sets[0].Members[0].Run(f.ctx, doc("configureFailPoint", failPoint, "mode", mode)))
+		f.okay(c.Sets[0].Members[0].Run(f.ctx, store.Doc("configureFailPoint", failPoint, "mode", mode)))
 	}
 	built, builds := make(chan error, 2), 0
 	build := func(collection string) {
 		f.okay(f.admin.Collection(collection).InsertOne(f.ctx, accountDocument(1), options.InsertOne().SetBypassDocumentValidation(true)))
 		go func() {
-			_, err := f.admin.Collection(collection).Indexes().CreateOne(f.ctx, mongo.IndexModel{Keys: doc("balance", 1)})
+			_, err := f.admin.Collection(collection).Indexes().CreateOne(f.ctx, mongo.IndexModel{Keys: store.Doc("balance", 1)})
 			built <- err
 		}()
 		builds += 2 // a build enters the fail point twice
-		f.okay(c.Sets[0].Members[0].Run(f.ctx, doc("waitForFailPoint", failPoint, "timesEntered", builds, "maxTimeMS", 60_000)))
-		names, err := f.side.building(f.ctx, collection)
+		f.okay(c.Sets[0].Members[0].Run(f.ctx, store.Doc("waitForFailPoint", failPoint, "timesEntered", builds, "maxTimeMS", 60_000)))
+		names, err := f.side.BuildsUnderWay(f.ctx, collection)
 		f.require(err == nil && len(names) > 0, "no build is listed (%v)", err)
 	}
 	hang("alwaysOn")
@@ -353,8 +356,8 @@ func TestIndexBuildHoldsUpNeitherAFreezeNorAnOpening(t *testing.T) {
 	hang("off")
 	f.ok(<-built)
 	f.awaitShut()
-	catalog, err := f.side.catalog(f.ctx)
-	f.require(err == nil && catalog["fees"].shut(), "after its build the collection is not shut (%v)", err)
+	catalog, err := f.side.Catalog(f.ctx)
+	f.require(err == nil && catalog["fees"].Shut(), "after its build the collection is not shut (%v)", err)
 }
 
 // A block that stands is not moved in a switch at all.
@@ -365,7 +368,7 @@ func TestReportUnderTheGatewayAsFenceHoldsUpNoSwitch(t *testing.T) {
 	f.keep()
 	report := func() context.Context {
 		open := f.begin(db)
-		f.okay(db.Collection("accounts").CountDocuments(open, doc()))
+		f.okay(db.Collection("accounts").CountDocuments(open, store.Doc()))
 		return open
 	}
 	older := report()
@@ -387,18 +390,18 @@ func TestReportUnderTheGatewayAsFenceKeepsNoShutterDown(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25}))
 	f.run(f.cluster.Admin.Database("admin"), "revokePrivilegesFromRole", "tidemark_"+f.database.Name,
-		"privileges", bson.A{doc("resource", doc("cluster", true), "actions", bson.A{"killAnySession"})})
+		"privileges", bson.A{store.Doc("resource", store.Doc("cluster", true), "actions", bson.A{"killAnySession"})})
 	f.config.GatewayFence = true
 	f.side = f.open()
 	db := f.live().entrances()[0]
 	older := f.begin(db)
-	f.okay(db.Collection("accounts").CountDocuments(older, doc()))
+	f.okay(db.Collection("accounts").CountDocuments(older, store.Doc()))
 	f.moveFence(side.Frozen, side.Live)
 	f.ok(f.execute(f.op(record.Put, 1, account(1, 0, "x"))).Err)
 	f.ok(mongo.SessionFromContext(older).AbortTransaction(f.ctx))
 
 	f.moveFence(side.Frozen)
-	f.okay(db.Collection("accounts").CountDocuments(f.begin(db), doc()))
+	f.okay(db.Collection("accounts").CountDocuments(f.begin(db), store.Doc()))
 	promised, cancel := context.WithTimeout(f.ctx, 5*time.Second)
 	defer cancel()
 	_, verdict := f.side.MoveFence(promised, 0, side.Fence{Attempt: f.attempt, Step: side.Live})
@@ -413,7 +416,7 @@ func TestReadersTransactionDoesNotKeepAShutterDown(t *testing.T) {
 	f := newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25})).live()
 	db := f.entrances()[0]
 	f.moveFence(side.Frozen)
-	f.okay(db.Collection("accounts").CountDocuments(f.begin(db), doc()))
+	f.okay(db.Collection("accounts").CountDocuments(f.begin(db), store.Doc()))
 	f.moveFence(side.Live)
 	f.okay(db.Collection("accounts").InsertOne(f.ctx, accountDocument(1)))
 }

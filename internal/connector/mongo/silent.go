@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/fanout"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -19,13 +20,13 @@ import (
 func (s *Side) Silent(ctx context.Context) []side.Part {
 	var routers, shards []side.Part
 	var asking sync.WaitGroup
-	asking.Go(func() { routers = s.routers.Silent(ctx) })
+	asking.Go(func() { routers = s.Routers.Silent(ctx) })
 	asking.Go(func() { shards = s.silentShards(ctx) })
 	err := s.Ping(ctx)
 	switch asking.Wait(); {
-	case err == nil || hasCode(err, codeUnauthorized) || side.Classify(err) != side.Passing:
+	case err == nil || store.HasCode(err, store.CodeUnauthorized) || side.Classify(err) != side.Passing:
 		return routers
-	case len(shards) == 0 || len(routers) > 0 && len(routers) == len(s.routers):
+	case len(shards) == 0 || len(routers) > 0 && len(routers) == len(s.Routers):
 		return []side.Part{{}}
 	}
 	return append(shards, routers...)
@@ -34,7 +35,7 @@ func (s *Side) Silent(ctx context.Context) []side.Part {
 // silentShards asks each primary directly, since a router does not say whom it waits for.
 // It names none if none answers: they may be reachable only from the routers.
 func (s *Side) silentShards(ctx context.Context) (parts []side.Part) {
-	if !s.sharded() {
+	if !s.Sharded() {
 		return nil
 	}
 	shards, _ := s.shardHosts(ctx) // Without them, the side is named as a whole.
@@ -56,8 +57,8 @@ type shardHost struct {
 }
 
 func (s *Side) shardHosts(ctx context.Context) ([]shardHost, error) {
-	found, err := s.client.Database("config").Collection("shards").Find(ctx, doc())
-	return all[shardHost](ctx, found, err)
+	found, err := s.Client.Database("config").Collection("shards").Find(ctx, store.Doc())
+	return store.All[shardHost](ctx, found, err)
 }
 
 // greet says hello to a member of a replica set, past the routers. That needs no login.
@@ -68,5 +69,5 @@ func (s *Side) greet(ctx context.Context, set string, member *readpref.ReadPref,
 		return err
 	}
 	defer call.Disconnect(ctx, client)
-	return client.Database("admin").RunCommand(ctx, doc("hello", 1), options.RunCmd().SetReadPreference(member)).Decode(reply)
+	return client.Database("admin").RunCommand(ctx, store.Doc("hello", 1), options.RunCmd().SetReadPreference(member)).Decode(reply)
 }

@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/fence"
 	"github.com/tidemark/tidemark/internal/connector/mongo/session"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -14,15 +16,15 @@ import (
 func TestWriteThatIsLongOnItsWayGetsThrough(t *testing.T) {
 	t.Parallel()
 	rows := mongotest.New(t, mongotest.Options{CacheGiB: 0.25}).Admin.Database("slow").Collection("rows")
-	if _, err := rows.InsertOne(t.Context(), doc("_id", 0)); err != nil {
+	if _, err := rows.InsertOne(t.Context(), store.Doc("_id", 0)); err != nil {
 		t.Fatal(err)
 	}
-	gateway, leader := &Side{database: &database{sessions: session.NewPool(rows, false)}}, &Side{database: &database{sessions: session.NewPool(rows, false)}}
-	_, err := gateway.transact(t.Context(), forApplication, func(ctx context.Context, _ int) error {
-		err := errors.Join(rows.FindOne(ctx, doc()).Err(), leader.EndAbandoned(t.Context()))
-		time.Sleep(abandonedAfter)
+	gateway, leader := &store.Store{Sessions: session.NewPool(rows, false)}, fence.New(&store.Store{Sessions: session.NewPool(rows, false)}, nil)
+	_, err := gateway.Transact(t.Context(), store.ForApplication, func(ctx context.Context, _ int) error {
+		err := errors.Join(rows.FindOne(ctx, store.Doc()).Err(), leader.EndAbandoned(t.Context()))
+		time.Sleep(store.AbandonedAfter)
 		if err = errors.Join(err, leader.EndAbandoned(t.Context())); err == nil {
-			_, err = rows.InsertOne(ctx, doc("_id", 1))
+			_, err = rows.InsertOne(ctx, store.Doc("_id", 1))
 		}
 		return err
 	})

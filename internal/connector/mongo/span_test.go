@@ -10,6 +10,8 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/read"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -57,7 +59,7 @@ func (f *fixture) sweepSpans(rows []record.Row) map[string]bool {
 }
 
 func spansHideNoDocument(t *testing.T, c *mongotest.Cluster) {
-	const gap = 2 * spanOthers
+	const gap = 2 * read.SpanOthers
 	for _, key := range [][]int{{0}, {0, 1}} {
 		table := accounts()
 		table.Key = key
@@ -80,7 +82,7 @@ func spansHideNoDocument(t *testing.T, c *mongotest.Cluster) {
 		add := func(n int, id func(int) any) {
 			var documents []bson.D
 			for i := range n {
-				documents = append(documents, doc("_id", id(i)))
+				documents = append(documents, store.Doc("_id", id(i)))
 			}
 			f.okay(f.admin.Collection("accounts").InsertMany(f.ctx, documents, options.InsertMany().SetOrdered(false)))
 			want += n
@@ -88,12 +90,12 @@ func spansHideNoDocument(t *testing.T, c *mongotest.Cluster) {
 			f.require(got == want, "with key %v, %d keys are suspected and not %d", key, got, want)
 		}
 		add(6, func(i int) any { return []any{bson.MinKey{}, nil, 0.5, "text", true, bson.MaxKey{}}[i] })
-		add(spanOthers+1, func(i int) any { return fmt.Sprint("crowd", i) })
-		add(spanOthers+1, func(i int) any {
+		add(read.SpanOthers+1, func(i int) any { return fmt.Sprint("crowd", i) })
+		add(read.SpanOthers+1, func(i int) any {
 			if len(key) == 1 {
 				return int64(12*gap + 1 + i)
 			}
-			return doc("id", int64(12*gap+1+i), "balance", int64(0))
+			return store.Doc("id", int64(12*gap+1+i), "balance", int64(0))
 		})
 	}
 }

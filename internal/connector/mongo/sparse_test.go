@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -57,8 +58,8 @@ func TestSparseRowsAreNotAllHeldAsDocuments(t *testing.T) {
 	f.wantRows()
 
 	// One transaction of the copy at a time, so that only what waits for its turn is measured.
-	for _, turns := range f.side.loads {
-		f.ok(turns.Acquire(f.ctx, rowsInFlight-leastLoadWeight))
+	for _, turns := range f.side.Loads {
+		f.ok(turns.Acquire(f.ctx, store.RowsInFlight-store.LeastLoadWeight))
 	}
 	batch := f.batch(0, changes...)
 	for name, work := range map[string]func(){
@@ -68,6 +69,6 @@ func TestSparseRowsAreNotAllHeldAsDocuments(t *testing.T) {
 		grown := peakHeap(work)
 		f.require(err == nil && grown < 40<<20, "%s held %d MiB, and gave %v", name, grown>>20, err)
 	}
-	stored, err := f.admin.Collection("forms").CountDocuments(f.ctx, doc())
+	stored, err := f.admin.Collection("forms").CountDocuments(f.ctx, store.Doc())
 	f.require(err == nil && stored == 2*count, "%d rows arrived (%v)", stored, err)
 }

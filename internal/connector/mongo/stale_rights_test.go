@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/connector/mongo/session"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -62,10 +63,10 @@ func sealEndsOlderSnapshots(t *testing.T, c *mongotest.Cluster) {
 	commitElsewhere := other.inserted(other.entrances()[0], "audit", 1)
 	db := f.entrances()[0]
 	older := f.begin(db)
-	f.okay(db.Collection("audit").CountDocuments(older, doc()))
+	f.okay(db.Collection("audit").CountDocuments(older, store.Doc()))
 	f.ok(f.apply(f.put(account(1, 100, "paid"))))
 	f.moveFence(side.Sealed, side.Live)
-	found, err := db.Collection("accounts").CountDocuments(older, doc())
+	found, err := db.Collection("accounts").CountDocuments(older, store.Doc())
 	f.require(session.Aborted(err), "a transaction from before the cutover found %d rows (%v), want a transient error", found, err)
 	f.ok(commitElsewhere())
 }
@@ -83,11 +84,11 @@ func TestSnapshotSessionFromBeforeALaterWavesCutoverMissesNoWrite(t *testing.T) 
 	f.ok(err)
 	defer report.EndSession(f.ctx)
 	older := mongo.NewSessionContext(f.ctx, report)
-	f.okay(db.Collection("audit").CountDocuments(older, doc()))
+	f.okay(db.Collection("audit").CountDocuments(older, store.Doc()))
 	f.ok(f.apply(f.put(account(1, 100, "paid"))))
 	f.moveFence(side.Sealed, side.Live)
 	var verdict error
-	if found, err := db.Collection("accounts").CountDocuments(older, doc()); err == nil && found == 0 {
+	if found, err := db.Collection("accounts").CountDocuments(older, store.Doc()); err == nil && found == 0 {
 		verdict = errors.New("the session read the standby")
 	}
 	knownbug.Expect(t, "a snapshot session from before a later wave's cutover reads old rows", "read the standby", verdict)
@@ -100,8 +101,8 @@ func ticketRefusesAnOlderSnapshot(t *testing.T, c *mongotest.Cluster) {
 	f.side = f.open()
 	db := f.live().entrances()[0]
 	older, control := f.begin(db), db.Collection("_tidemark")
-	f.ok(control.FindOne(older, doc("_id", stateID, "step", side.Live)).Err())
+	f.ok(control.FindOne(older, store.Doc("_id", store.StateID, "step", side.Live)).Err())
 	f.rolledBack()
-	_, err := control.UpdateByID(older, f.config.Migration+"/guard/ticket/7", doc("$inc", doc("touched", 1)))
+	_, err := control.UpdateByID(older, f.config.Migration+"/guard/ticket/7", store.Doc("$inc", store.Doc("touched", 1)))
 	f.require(session.Aborted(err), "the ticket gave %v, want a transient error", err)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
@@ -24,7 +25,7 @@ func (f *fixture) underTheGateway() *fixture {
 
 // asAnEarlierReleaseBeganIt has the block go while the side is live.
 func (f *fixture) asAnEarlierReleaseBeganIt() *fixture {
-	f.okay(f.admin.Collection("_tidemark").UpdateByID(f.ctx, stateID, doc("$unset", doc("block.standing", 1))))
+	f.okay(f.admin.Collection("_tidemark").UpdateByID(f.ctx, store.StateID, store.Doc("$unset", store.Doc("block.standing", 1))))
 	return f
 }
 
@@ -70,7 +71,7 @@ func TestReportBesideAStandingBlockHoldsUpNoSwitch(t *testing.T) {
 	runAlone(t, map[string]func(*fixture){"RollbackThatIsGivenUp": func(f *fixture) {
 		db := f.underTheGateway().live().entrances()[0]
 		report := f.begin(db)
-		f.okay(db.Collection("accounts").CountDocuments(report, doc()))
+		f.okay(db.Collection("accounts").CountDocuments(report, store.Doc()))
 		promised, cancel := context.WithTimeout(f.ctx, 5*time.Second)
 		defer cancel()
 		f.attempt++
@@ -91,12 +92,12 @@ func TestStandingBlockThatIsSetAgainHoldsUpNoPayment(t *testing.T) {
 	f.setBlockByHand(false)
 	open := f.begin(f.admin)
 	f.okay(f.admin.Collection("accounts").InsertOne(open, accountDocument(2)))
-	v, err := f.side.readView(f.ctx)
+	v, err := f.side.ReadView(f.ctx)
 	f.ok(err)
 	set := make(chan error, 1)
-	go func() { set <- f.side.fence.block(f.ctx, &v.state) }()
+	go func() { set <- f.side.Block(f.ctx, &v.State) }()
 	f.ok(retry.Quick.Until(f.ctx, func() (bool, error) {
-		queued, err := call.Commands(f.ctx, admin, false, doc("waitingForLock", true, "command._shardsvrSetUserWriteBlockMode", doc("$exists", true)))
+		queued, err := call.Commands(f.ctx, admin, false, store.Doc("waitingForLock", true, "command._shardsvrSetUserWriteBlockMode", store.Doc("$exists", true)))
 		return len(queued) > 0, err
 	}))
 	f.ok(f.execute(put).Err)
@@ -104,9 +105,9 @@ func TestStandingBlockThatIsSetAgainHoldsUpNoPayment(t *testing.T) {
 	f.ok(<-set)
 	f.wantBlockedTo("once the transaction has ended", f.entrances()[0])
 
-	f.run(admin, "revokePrivilegesFromRole", "tidemark_"+f.database.Name, "privileges", bson.A{doc("resource", doc("cluster", true), "actions", bson.A{"killop"})})
+	f.run(admin, "revokePrivilegesFromRole", "tidemark_"+f.database.Name, "privileges", bson.A{store.Doc("resource", store.Doc("cluster", true), "actions", bson.A{"killop"})})
 	for _, router := range f.cluster.Routers {
-		f.okay(router.Run(f.ctx, doc("invalidateUserCache", 1)))
+		f.okay(router.Run(f.ctx, store.Doc("invalidateUserCache", 1)))
 	}
 	f.setBlockByHand(false)
 	f.keep()

@@ -10,6 +10,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
@@ -18,10 +19,10 @@ func TestLoadsAndReplayBothGetOnWithAStarvedServer(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25, FailPoints: true})).copying()
 	slow := func(command string) {
-		f.okay(f.cluster.Sets[0].Members[0].Run(f.ctx, doc("configureFailPoint", "failCommand", "mode", "alwaysOn",
-			"data", doc("failCommands", bson.A{command}, "appName", "tidemark", "blockConnection", true, "blockTimeMS", 200))))
+		f.okay(f.cluster.Sets[0].Members[0].Run(f.ctx, store.Doc("configureFailPoint", "failCommand", "mode", "alwaysOn",
+			"data", store.Doc("failCommands", bson.A{command}, "appName", "tidemark", "blockConnection", true, "blockTimeMS", 200))))
 	}
-	lane := f.side.guards.Lane(side.Lane{})
+	lane := f.side.Guards.Lane(side.Lane{})
 
 	// A load outwaits a batch that takes seconds, whether its own queries are quick or slow.
 	for _, command := range []string{"insert", "find"} {
@@ -37,15 +38,15 @@ func TestLoadsAndReplayBothGetOnWithAStarvedServer(t *testing.T) {
 	// A lane that keeps meeting a load gets to say so.
 	slow("update")
 	applied, errUndone := make(chan error, 1), errors.New("undone")
-	_, err := f.side.sessions.Transact(f.ctx, forMigration, func(ctx context.Context) error {
-		f.okay(f.side.collectionOf(f.table).InsertOne(ctx, accountDocument(0)))
+	_, err := f.side.Sessions.Transact(f.ctx, store.ForMigration, func(ctx context.Context) error {
+		f.okay(f.side.CollectionOf(f.table).InsertOne(ctx, accountDocument(0)))
 		batch := f.batch(0, f.put(account(0, 1, "")))
 		go func() { applied <- f.side.Apply(f.ctx, batch) }()
 		f.ok(retry.Until(f.ctx, func() (bool, error) {
-			if err := f.side.control.FindOne(ctx, doc()).Err(); err != nil { // This keeps the transaction from looking abandoned.
+			if err := f.side.Control.FindOne(ctx, store.Doc()).Err(); err != nil { // This keeps the transaction from looking abandoned.
 				return true, err
 			}
-			return f.side.guards.LaneWaits(f.ctx, lane)
+			return f.side.Guards.LaneWaits(f.ctx, lane)
 		}))
 		return errUndone
 	})
@@ -54,7 +55,7 @@ func TestLoadsAndReplayBothGetOnWithAStarvedServer(t *testing.T) {
 
 	// Each transaction of a load shows that its task is not stuck.
 	var moves atomic.Int64
-	load := f.loadOf(manyAccounts(3*loadRows, 0)...)
+	load := f.loadOf(manyAccounts(3*store.LoadRows, 0)...)
 	load.Moved = func() { moves.Add(1) }
 	discarded, err := f.side.Load(f.ctx, load)
 	f.require(err == nil && discarded == 1 && moves.Load() >= 3, "the load showed %d moves and discarded %d rows: %v", moves.Load(), discarded, err)

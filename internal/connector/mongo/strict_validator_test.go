@@ -10,6 +10,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -49,8 +50,8 @@ func (f *fixture) liveWith(rows ...record.Row) {
 
 func (f *fixture) wantSet(app *mongo.Database, taken bool, id int, fields ...any) {
 	f.Helper()
-	_, err := app.Collection("accounts").UpdateByID(f.ctx, id, doc("$set", doc(fields...)), options.UpdateOne().SetUpsert(true))
-	f.require(taken && err == nil || !taken && hasCode(err, 121), "setting %v in document %d gave %v", fields, id, err)
+	_, err := app.Collection("accounts").UpdateByID(f.ctx, id, store.Doc("$set", store.Doc(fields...)), options.UpdateOne().SetUpsert(true))
+	f.require(taken && err == nil || !taken && store.HasCode(err, 121), "setting %v in document %d gave %v", fields, id, err)
 }
 
 func brokenCheckLiftsNoOther(t *testing.T, c *mongotest.Cluster) {
@@ -66,8 +67,8 @@ func brokenCheckLiftsNoOther(t *testing.T, c *mongotest.Cluster) {
 	wantChecks()
 	f.wantSet(app, false, 3, "_tidemark", true)
 
-	earlier := doc("$or", bson.A{doc("$jsonSchema", doc("title", validatorTitle+"0")), doc("_tidemark", doc("$exists", true))})
-	f.okay(durably(f.ctx, f.admin, doc("collMod", "accounts", "validator", earlier, "validationLevel", "moderate")))
+	earlier := store.Doc("$or", bson.A{store.Doc("$jsonSchema", store.Doc("title", store.ValidatorTitle+"0")), store.Doc("_tidemark", store.Doc("$exists", true))})
+	f.okay(store.Durably(f.ctx, f.admin, store.Doc("collMod", "accounts", "validator", earlier, "validationLevel", "moderate")))
 	f.ok(f.side.UndoLateWork(f.ctx))
 	wantChecks()
 
@@ -97,7 +98,7 @@ func unfilledRowTakesUpdates(t *testing.T, c *mongotest.Cluster) {
 	f.wantSet(app, false, 2, "balance", -95)
 
 	f.ok(f.side.BuildIndexes(f.ctx, &revised))
-	filled, err := app.Collection("accounts").CountDocuments(f.ctx, doc("once", []byte("a")))
+	filled, err := app.Collection("accounts").CountDocuments(f.ctx, store.Doc("once", []byte("a")))
 	f.require(err == nil && filled == 2, "%d documents were filled (%v)", filled, err)
 	f.wantSet(app, false, 3, "balance", 3)
 	f.ok(f.side.Reshape(f.ctx))
@@ -140,12 +141,12 @@ func lateRuleFreezesNoSoundRow(t *testing.T, c *mongotest.Cluster) {
 		revised.Checks = slices.DeleteFunc(slices.Clone(revised.Checks), func(check record.Check) bool { return check.Name == "noted" })
 	}
 
-	v, err := f.side.readScope(f.ctx, scope{})
+	v, err := f.side.ReadScope(f.ctx, store.Scope{})
 	f.ok(err)
-	unblocked := v.state
+	unblocked := v.State
 	unblocked.Block.Sole = false
 	for _, shut := range []bool{true, false} { // as in a rollback that is given up
-		f.okay(f.side.fence.moveShutters(f.ctx, &unblocked, shut))
+		f.okay(f.side.MoveShutters(f.ctx, &unblocked, shut))
 		f.wantSet(app, !shut, 3, "balance", 6)
 	}
 	wantPayments()
@@ -153,7 +154,7 @@ func lateRuleFreezesNoSoundRow(t *testing.T, c *mongotest.Cluster) {
 	err = f.side.BuildIndexes(f.ctx, f.config.Tables[0])
 	f.require(err != nil && strings.Contains(err.Error(), "blanks"), "the build gave %v", err)
 	wantPayments()
-	f.wantMatch("the build", "_id", 2, "fee", doc("$eq", 4, "$type", "long"))
+	f.wantMatch("the build", "_id", 2, "fee", store.Doc("$eq", 4, "$type", "long"))
 	f.wantSet(app, false, 2, "fee", 20)
 	f.wantSet(app, true, 1, "note", "US ")
 	f.ok(f.side.BuildIndexes(f.ctx, f.config.Tables[0]))

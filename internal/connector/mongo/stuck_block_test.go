@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
@@ -16,7 +17,7 @@ func TestCutoverGoesPastAShardsPrimaryThatFrozeWithinAChangeOfTheBlock(t *testin
 	f.ok(f.side.ReadyToSeal(f.ctx))
 	f.require(f.blockIsOn(), "the standby is not blocked")
 	var home struct{ Primary string }
-	f.ok(f.cluster.Admin.Database("config").Collection("databases").FindOne(f.ctx, doc("_id", f.database.Name)).Decode(&home))
+	f.ok(f.cluster.Admin.Database("config").Collection("databases").FindOne(f.ctx, store.Doc("_id", f.database.Name)).Decode(&home))
 	away := slices.IndexFunc(f.cluster.Sets, func(set *mongotest.ReplicaSet) bool { return set.Name != home.Primary })
 	primary, err := f.cluster.Sets[away].Primary(f.ctx)
 	f.ok(err)
@@ -29,10 +30,10 @@ func TestCutoverGoesPastAShardsPrimaryThatFrozeWithinAChangeOfTheBlock(t *testin
 
 	// A lifting has heard from every primary, and one of them freezes before the command arrives.
 	f.ok(primary.Pause())
-	f.require(within(time.Second, func(ctx context.Context) error { return f.side.fence.sendBlock(ctx, false) }) != nil, "the command needed no frozen primary")
-	f.ok(persist(f.ctx, func() error { return f.side.fence.awaitPrimaries(f.ctx) }))
+	f.require(within(time.Second, func(ctx context.Context) error { return f.side.SendBlock(ctx, false) }) != nil, "the command needed no frozen primary")
+	f.ok(persist(f.ctx, func() error { return f.side.AwaitPrimaries(f.ctx) }))
 	f.moveFence(side.Live)
-	f.ok(within(10*time.Second, func(ctx context.Context) error { return f.side.fence.lift(ctx, side.Fence{}) }))
+	f.ok(within(10*time.Second, func(ctx context.Context) error { return f.side.Lift(ctx, side.Fence{}) }))
 	f.require(!f.blockIsOn(), "every shard has a primary, and the block stays")
 	f.ok(primary.Resume())
 	f.wantBlocked("once the primary has woken", false)

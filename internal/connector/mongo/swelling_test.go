@@ -6,6 +6,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -20,7 +21,7 @@ func TestBatchesAreCutByTheSizeOfTheirRows(t *testing.T) {
 	f.ok(err)
 	var documents []bson.D
 	for id := range 10 { // each has 20 KB, and its row 6 MB
-		documents = append(documents, doc("_id", id, "note", slices.Repeat(bson.A{huge}, 1000)))
+		documents = append(documents, store.Doc("_id", id, "note", slices.Repeat(bson.A{huge}, 1000)))
 	}
 	before := f.head()
 	f.okay(f.admin.Collection("accounts").InsertMany(f.ctx, documents))

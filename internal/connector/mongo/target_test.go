@@ -10,6 +10,8 @@ import (
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
+	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
@@ -33,7 +35,7 @@ func foreignShardKeyIsRefused(t *testing.T, c *mongotest.Cluster) {
 	}
 	shardedOn := func(field string) *fixture {
 		f := newFixture(t, c)
-		f.okay(durably(f.ctx, c.Admin.Database("admin"), doc("shardCollection", f.database.Name+".accounts", "key", doc(field, "hashed"))))
+		f.okay(store.Durably(f.ctx, c.Admin.Database("admin"), store.Doc("shardCollection", f.database.Name+".accounts", "key", store.Doc(field, "hashed"))))
 		return f
 	}
 	shardedOn("_id").copying()
@@ -42,7 +44,7 @@ func foreignShardKeyIsRefused(t *testing.T, c *mongotest.Cluster) {
 
 func validatorIsRefused(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c)
-	f.okay(durably(f.ctx, f.admin, doc("create", "accounts", "validator", doc("balance", doc("$exists", true)))))
+	f.okay(store.Durably(f.ctx, f.admin, store.Doc("create", "accounts", "validator", store.Doc("balance", store.Doc("$exists", true)))))
 	f.wantRefused(func(*side.Config) {}, "has a validator")
 }
 
@@ -50,7 +52,7 @@ func remadeCollectionIsRefused(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c).copying()
 	f.ok(f.side.Retire(f.ctx, false))
 	f.ok(f.admin.Collection("accounts").Drop(f.ctx))
-	f.okay(durably(f.ctx, f.admin, doc("create", "accounts", "collation", doc("locale", "en", "strength", 1))))
+	f.okay(store.Durably(f.ctx, f.admin, store.Doc("create", "accounts", "collation", store.Doc("locale", "en", "strength", 1))))
 	f.wantRefused(func(c *side.Config) { c.Migration = "second" }, "has a collation")
 }
 
@@ -79,21 +81,21 @@ func finishLeavesNothing(t *testing.T, c *mongotest.Cluster) {
 	f := withAudit(newFixture(t, c))
 	entrances := f.entrances()
 	f.live().okay(entrances[0].Collection("accounts").InsertOne(f.ctx, accountDocument(1)))
-	live, err := f.side.view(f.ctx)
+	live, err := f.side.View(f.ctx)
 	f.ok(err)
-	control, err := call.UUID(f.ctx, f.side.control)
+	control, err := call.UUID(f.ctx, f.side.Control)
 	f.ok(err)
 	f.ok(f.side.Retire(f.ctx, true))
 	f.require(f.side.Prepare(f.ctx) != nil, "a late Prepare was not refused")
-	names, err := f.admin.ListCollectionNames(f.ctx, doc())
+	names, err := f.admin.ListCollectionNames(f.ctx, store.Doc())
 	slices.Sort(names)
 	f.require(err == nil && slices.Equal(names, []string{"accounts", "audit"}), "the collections are %v (%v)", names, err)
 
 	// These callers passed Check and then paused, each a step later.
 	f.require(f.side.createState(f.ctx) != nil, "a late Prepare made a state")
-	f.require(f.side.insertState(f.ctx, control, state{Migration: f.side.config.Migration, Users: live.Users}) != nil, "a late Prepare stored its state")
-	f.require(f.side.enrol(f.ctx, &live.state, nil) != nil, "a late Prepare took the roles")
-	now, err := f.side.view(f.ctx)
+	f.require(f.side.insertState(f.ctx, control, store.State{Migration: f.side.Config.Migration, Users: live.Users}) != nil, "a late Prepare stored its state")
+	f.require(f.side.enrol(f.ctx, &live.State, nil) != nil, "a late Prepare took the roles")
+	now, err := f.side.View(f.ctx)
 	f.require(err == nil && now.Revision == 0, "a state is stored (%v)", err)
 	f.wantOwnRolesOnly()
 	f.wantAccess("after late calls", entrances, access.Write)
@@ -115,7 +117,7 @@ func TestCheckRefusesAStandaloneServer(t *testing.T) {
 // The fence ends a user's sessions, and MongoDB cannot do that in one database alone.
 func sharedUsersAreRefused(t *testing.T, c *mongotest.Cluster) {
 	grant := func(f *fixture, role, db string) {
-		f.okay(durably(f.ctx, f.admin, doc("grantRolesToUser", mongotest.AppUser, "roles", bson.A{doc("role", role, "db", db)})))
+		f.okay(store.Durably(f.ctx, f.admin, store.Doc("grantRolesToUser", mongotest.AppUser, "roles", bson.A{store.Doc("role", role, "db", db)})))
 	}
 	direct := newFixture(t, c)
 	grant(direct, "read", "reports")
@@ -123,8 +125,8 @@ func sharedUsersAreRefused(t *testing.T, c *mongotest.Cluster) {
 
 	indirect := newFixture(t, c)
 	role := "reports_" + indirect.database.Name
-	indirect.okay(durably(indirect.ctx, c.Admin.Database("admin"),
-		doc("createRole", role, "privileges", bson.A{}, "roles", bson.A{doc("role", "readWrite", "db", "reports")})))
+	indirect.okay(store.Durably(indirect.ctx, c.Admin.Database("admin"),
+		store.Doc("createRole", role, "privileges", bson.A{}, "roles", bson.A{store.Doc("role", "readWrite", "db", "reports")})))
 	grant(indirect, role, "admin")
 	indirect.wantRefused(func(*side.Config) {}, `also works in the database "reports"`)
 
@@ -140,8 +142,8 @@ func sharedUsersAreRefused(t *testing.T, c *mongotest.Cluster) {
 func TestUnknownShardingReportIsRefused(t *testing.T) {
 	t.Parallel()
 	f := &fixture{TB: t}
-	for _, reports := range [][]shardingReport{nil, {{}}, {{Sharded: new(true)}}} {
-		_, err := shardKeyIn(reports)
+	for _, reports := range [][]shape.ShardingReport{nil, {{}}, {{Sharded: new(true)}}} {
+		_, err := shape.ShardKeyIn(reports)
 		f.wantText(err, "$listClusterCatalog")
 	}
 }

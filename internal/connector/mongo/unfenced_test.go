@@ -8,6 +8,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -23,18 +24,18 @@ var errAcknowledged = errors.New(acknowledged)
 // refusesWrite is the verdict on a write that must be refused.
 func (f *fixture) refusesWrite(db *mongo.Database) error {
 	if _, err := db.Collection("accounts").InsertOne(f.ctx, accountDocument(7)); err != nil {
-		return ignoring(err, codeUnauthorized)
+		return store.Ignoring(err, store.CodeUnauthorized)
 	}
 	return errAcknowledged
 }
 
 // refusesDelete is the verdict on a delete of the first account.
 func (f *fixture) refusesDelete(db *mongo.Database) error {
-	result, err := db.Collection("accounts").DeleteOne(f.ctx, doc("_id", 1))
+	result, err := db.Collection("accounts").DeleteOne(f.ctx, store.Doc("_id", 1))
 	if err == nil && result.DeletedCount == 1 {
 		return errAcknowledged
 	}
-	return ignoring(err, codeUnauthorized)
+	return store.Ignoring(err, store.CodeUnauthorized)
 }
 
 func (f *fixture) rolledBack() *fixture {
@@ -72,7 +73,7 @@ func TestWritersWhomRolesDoNotStopInALaterWave(t *testing.T) {
 	t.Parallel()
 	f := laterWave(t, mongotest.Options{Shards: 1}).copying().copied()
 	knownbug.Expect(t, "a new MongoDB user writes to a later wave that has never been live", acknowledged, f.refusesWrite(f.addUser(f.database.Name, "early", "readWrite")[0]))
-	f.run(f.admin, "delete", "accounts", "deletes", bson.A{doc("q", doc(), "limit", 0)})
+	f.run(f.admin, "delete", "accounts", "deletes", bson.A{store.Doc("q", store.Doc(), "limit", 0)})
 	f.ok(f.side.ReadyToSeal(f.ctx))
 	f.moveFence(side.Sealed, side.Live)
 	idle := f.entrances()[0]
@@ -83,14 +84,14 @@ func TestWritersWhomRolesDoNotStopInALaterWave(t *testing.T) {
 
 	f.moveFence(side.Closed, side.Standby)
 	f.ok(f.cluster.HoldCaches(f.ctx))
-	f.ok(f.side.routers.Refresh(f.ctx)) // The routers forget the application's rights, as they do by themselves.
+	f.ok(f.side.Routers.Refresh(f.ctx)) // The routers forget the application's rights, as they do by themselves.
 	f.cluster.Config.Members[0].Kill()
-	_, verdict := idle.Collection("accounts").DeleteOne(f.ctx, doc("_id", 1))
+	_, verdict := idle.Collection("accounts").DeleteOne(f.ctx, store.Doc("_id", 1))
 	// A write error comes after the check of rights. The router would have made that write had it found the shard.
 	if _, tried := errors.AsType[mongo.WriteException](verdict); tried || verdict == nil {
 		verdict = errors.New("the router let the write through")
 	}
-	knownbug.Expect(t, "without config servers an idle connection deletes on a later wave's closed side", "let the write through", ignoring(verdict, codeUnauthorized))
+	knownbug.Expect(t, "without config servers an idle connection deletes on a later wave's closed side", "let the write through", store.Ignoring(verdict, store.CodeUnauthorized))
 }
 
 func TestNewUserCannotWriteInAShardedCutoverThatIsGivenUp(t *testing.T) {
@@ -100,7 +101,7 @@ func TestNewUserCannotWriteInAShardedCutoverThatIsGivenUp(t *testing.T) {
 	f.ok(f.side.ReadyToSeal(f.ctx))
 	f.wantBlocked("ready for a cutover", true)
 	f.moveFence(side.Sealed)
-	f.ok(ignoring(f.refusesWrite(f.addUser(f.database.Name, "newcomer", "readWrite")[0]), codeWritesBlocked))
+	f.ok(store.Ignoring(f.refusesWrite(f.addUser(f.database.Name, "newcomer", "readWrite")[0]), codeWritesBlocked))
 	f.moveFence(side.Standby)
 	f.wantBlocked("after the cutover was given up", true)
 	f.moveFence(side.Sealed, side.Live)
@@ -111,7 +112,7 @@ func TestUserOfOneShardCannotWriteToAClosedSide(t *testing.T) {
 	t.Parallel()
 	f := soleFixture(t, mongotest.Options{Shards: 1}).live()
 	shard := f.cluster.Sets[0].Members[0]
-	f.okay(shard.Run(f.ctx, doc("createUser", "local", "pwd", "local", "roles", bson.A{f.readWrite(), "directShardOperations"})))
+	f.okay(shard.Run(f.ctx, store.Doc("createUser", "local", "pwd", "local", "roles", bson.A{f.readWrite(), "directShardOperations"})))
 	db := f.connect("mongodb://local:local@" + shard.Addr + "/?directConnection=true")
 	f.okay(db.Collection("accounts").InsertOne(f.ctx, accountDocument(1)))
 	f.moveFence(side.Frozen)
@@ -138,13 +139,13 @@ func TestRouterThatCannotReadRightsKeepsAClosedSideClosed(t *testing.T) {
 	f.okay(idle.Collection("accounts").InsertOne(f.ctx, accountDocument(1)))
 	f.rolledBack()
 	f.ok(c.HoldCaches(f.ctx))
-	f.ok(f.side.routers.Refresh(f.ctx)) // The routers forget the application's rights, as they do by themselves.
+	f.ok(f.side.Routers.Refresh(f.ctx)) // The routers forget the application's rights, as they do by themselves.
 	// The router lets this user through at once, as it does the idle connection once it has given up on the config servers.
 	known := f.addUser(f.database.Name, "known", "readWrite")[0]
 	f.wantBlockedTo("rolled back", known)
 	c.Config.Members[0].Kill()
-	_, err := known.Collection("accounts").DeleteOne(f.ctx, doc("_id", 1))
-	f.require(hasCode(err, codeWritesBlocked), "without config servers, a delete on the closed side gave %v", err)
-	_, err = idle.Collection("accounts").DeleteOne(f.ctx, doc("_id", 1)) // By then the router may have lost its way to the shard.
+	_, err := known.Collection("accounts").DeleteOne(f.ctx, store.Doc("_id", 1))
+	f.require(store.HasCode(err, codeWritesBlocked), "without config servers, a delete on the closed side gave %v", err)
+	_, err = idle.Collection("accounts").DeleteOne(f.ctx, store.Doc("_id", 1)) // By then the router may have lost its way to the shard.
 	f.require(err != nil, "without config servers, an idle connection deleted on the closed side")
 }

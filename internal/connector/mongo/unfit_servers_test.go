@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -38,14 +39,14 @@ func TestRouterThatHasLostItsShardsIsLeftOut(t *testing.T) {
 	f := newFixture(t, c).live()
 	// It answers heartbeats and logins, and what it would pass to a shard hangs.
 	cutOff := func(router *mongotest.Process, mode string) {
-		f.okay(router.Run(f.ctx, doc("configureFailPoint", "failCommand", "mode", mode,
-			"data", doc("failCommands", bson.A{"find", "aggregate"}, "blockConnection", true, "blockTimeMS", 8000))))
+		f.okay(router.Run(f.ctx, store.Doc("configureFailPoint", "failCommand", "mode", mode,
+			"data", store.Doc("failCommands", bson.A{"find", "aggregate"}, "blockConnection", true, "blockTimeMS", 8000))))
 	}
 	allAnswer := func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, 4*time.Second)
 		defer cancel()
-		return inParallel(ctx, make([]int, 64), func(ctx context.Context, _ int) error {
-			_, err := f.side.readView(ctx)
+		return store.InParallel(ctx, make([]int, 64), func(ctx context.Context, _ int) error {
+			_, err := f.side.ReadView(ctx)
 			return err
 		})
 	}
@@ -64,8 +65,8 @@ func TestSilentShardCostsNoRouterItsConnections(t *testing.T) {
 	shard := c.Sets[0].Members[0]
 	f.ok(shard.Pause())
 	defer time.AfterFunc(8*time.Second, func() { _ = shard.Resume() }).Stop() // by when a lone router would have been cut off
-	f.ok(inParallel(f.ctx, make([]int, 8), func(ctx context.Context, _ int) error {
-		return f.side.db.RunCommand(ctx, doc("count", "accounts")).Err() // which the driver does not send again
+	f.ok(store.InParallel(f.ctx, make([]int, 8), func(ctx context.Context, _ int) error {
+		return f.side.DB.RunCommand(ctx, store.Doc("count", "accounts")).Err() // which the driver does not send again
 	}))
 }
 
@@ -86,7 +87,7 @@ func TestOpeningReachesTheRoutersPastSilentConnections(t *testing.T) {
 	for _, db := range entrances {
 		// Left alone, a call on a silent connection is given up after 30 s.
 		f.ok(f.within(20*time.Second, func(ctx context.Context) error {
-			_, err := db.Collection("accounts").DeleteOne(ctx, doc("_id", -1))
+			_, err := db.Collection("accounts").DeleteOne(ctx, store.Doc("_id", -1))
 			return err
 		}))
 	}

@@ -10,6 +10,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
@@ -31,13 +32,13 @@ func TestClosedSideRefusesEveryUser(t *testing.T) {
 
 func (f *fixture) run(db *mongo.Database, command ...any) {
 	f.Helper()
-	f.okay(durably(f.ctx, db, doc(command...)))
+	f.okay(store.Durably(f.ctx, db, store.Doc(command...)))
 }
 
-func (f *fixture) readWrite() bson.D { return doc("role", "readWrite", "db", f.database.Name) }
+func (f *fixture) readWrite() bson.D { return store.Doc("role", "readWrite", "db", f.database.Name) }
 
 func (f *fixture) on(collection string, actions ...string) bson.D {
-	return doc("resource", doc("db", f.database.Name, "collection", collection), "actions", actions)
+	return store.Doc("resource", store.Doc("db", f.database.Name, "collection", collection), "actions", actions)
 }
 
 // login returns the database as a user who is defined in home sees it, through every entrance.
@@ -56,14 +57,14 @@ func (f *fixture) login(home, user string) (all []*mongo.Database) {
 func (f *fixture) addUser(home, user string, roles ...any) []*mongo.Database {
 	f.Helper()
 	f.ok(f.database.AddUserIn(f.ctx, home, user, roles...))
-	f.Cleanup(func() { _, _ = durably(f.ctx, f.cluster.Admin.Database(home), doc("dropUser", user)) })
+	f.Cleanup(func() { _, _ = store.Durably(f.ctx, f.cluster.Admin.Database(home), store.Doc("dropUser", user)) })
 	return f.login(home, user)
 }
 
 func (f *fixture) wantRoles(user string, want ...string) {
 	f.Helper()
 	var reply struct{ Users []access.User }
-	f.ok(f.admin.RunCommand(f.ctx, doc("usersInfo", user)).Decode(&reply))
+	f.ok(f.admin.RunCommand(f.ctx, store.Doc("usersInfo", user)).Decode(&reply))
 	var held []string
 	for _, role := range reply.Users[0].Roles {
 		held = append(held, role.Role)
@@ -75,7 +76,7 @@ func (f *fixture) wantRoles(user string, want ...string) {
 func (f *fixture) fenceRoles() (names []string) {
 	f.Helper()
 	var reply struct{ Roles []access.RoleName }
-	f.ok(f.admin.RunCommand(f.ctx, doc("rolesInfo", 1)).Decode(&reply))
+	f.ok(f.admin.RunCommand(f.ctx, store.Doc("rolesInfo", 1)).Decode(&reply))
 	for _, role := range reply.Roles {
 		if strings.HasPrefix(role.Role, "tidemark_fence.") {
 			names = append(names, role.Role)
@@ -88,14 +89,14 @@ func (f *fixture) fenceRoles() (names []string) {
 func (f *fixture) keep() {
 	f.Helper()
 	f.ok(f.side.KeepFence(f.ctx))
-	f.ok(f.side.routers.Refresh(f.ctx))
+	f.ok(f.side.Routers.Refresh(f.ctx))
 }
 
 func (f *fixture) wantReads(when string, entrances []*mongo.Database, collection string, allowed bool) {
 	f.Helper()
 	for _, db := range entrances {
-		_, err := db.Collection(collection).CountDocuments(f.ctx, doc())
-		f.require(allowed && err == nil || !allowed && hasCode(err, codeUnauthorized), "%s, a read of %s gave %v", when, collection, err)
+		_, err := db.Collection(collection).CountDocuments(f.ctx, store.Doc())
+		f.require(allowed && err == nil || !allowed && store.HasCode(err, store.CodeUnauthorized), "%s, a read of %s gave %v", when, collection, err)
 	}
 }
 
@@ -113,8 +114,8 @@ func fenceStopsUnnamedUsers(t *testing.T, c *mongotest.Cluster) {
 	f.copying().copied()
 	for _, step := range []side.FenceStep{side.Sealed, side.Live, side.Frozen, side.Closed, side.Standby, side.Sealed, side.Live} {
 		f.moveFence(step)
-		f.wantAccess(step.String(), users, access.At(step, f.side.routers))
-		f.wantReads(step.String(), reports, "accounts", access.At(step, f.side.routers) >= access.Read)
+		f.wantAccess(step.String(), users, access.At(step, f.side.Routers))
+		f.wantReads(step.String(), reports, "accounts", access.At(step, f.side.Routers) >= access.Read)
 		f.wantRoles("keeper", "dbAdmin", "userAdmin")
 	}
 	f.ok(f.side.Retire(f.ctx, true))
@@ -164,9 +165,9 @@ func readersRead(t *testing.T, c *mongotest.Cluster) {
 	f.copying().copied()
 	for _, step := range []side.FenceStep{side.Sealed, side.Live, side.Frozen, side.Closed, side.Standby} {
 		f.moveFence(step)
-		f.wantAccess(step.String(), analyst, max(access.At(step, f.side.routers), access.Read))
+		f.wantAccess(step.String(), analyst, max(access.At(step, f.side.Routers), access.Read))
 	}
-	v, err := f.side.view(f.ctx)
+	v, err := f.side.View(f.ctx)
 	want := fmt.Sprintf("[{analyst@%s [{readWrite %[1]s}]} {payments@%[1]s [{readWrite %[1]s}]}]", f.database.Name)
 	f.require(err == nil && fmt.Sprint(v.Users) == want, "the record for lifting the fence by hand is %v (%v)", v.Users, err)
 	f.ok(f.side.Retire(f.ctx, false))
@@ -196,7 +197,7 @@ func writerBeyondReachBlocks(t *testing.T, c *mongotest.Cluster) {
 
 func fenceKeepsRestrictions(t *testing.T, c *mongotest.Cluster) {
 	f := withAudit(newFixture(t, c))
-	from := func(network string) bson.A { return bson.A{doc("clientSource", bson.A{network})} }
+	from := func(network string) bson.A { return bson.A{store.Doc("clientSource", bson.A{network})} }
 	const here, elsewhere = "127.0.0.0/8", "192.0.2.0/24"
 	f.run(f.admin, "createRole", "office", "roles", bson.A{}, "privileges", bson.A{}, "authenticationRestrictions", from(elsewhere))
 	f.run(f.admin, "createRole", "local", "roles", bson.A{"readWrite"}, "privileges", bson.A{}, "authenticationRestrictions", from(here))
@@ -255,7 +256,7 @@ func fenceFollowsRoles(t *testing.T, c *mongotest.Cluster) {
 
 func fenceLeavesOtherCollections(t *testing.T, c *mongotest.Cluster) {
 	f := withAudit(newFixture(t, c))
-	lookup := bson.A{doc("$lookup", doc("from", "accounts", "pipeline", bson.A{}, "as", "all"))}
+	lookup := bson.A{store.Doc("$lookup", store.Doc("from", "accounts", "pipeline", bson.A{}, "as", "all"))}
 	f.run(f.admin, "create", "recent", "viewOn", "audit")
 	f.run(f.admin, "create", "joined", "viewOn", "audit", "pipeline", lookup)
 	f.run(f.admin, "create", "indirect", "viewOn", "joined")
@@ -264,7 +265,7 @@ func fenceLeavesOtherCollections(t *testing.T, c *mongotest.Cluster) {
 	f.ok(err)
 	defer open.EndSession(f.ctx)
 	f.ok(open.StartTransaction())
-	f.okay(app[0].Collection("audit").InsertOne(mongo.NewSessionContext(f.ctx, open), doc()))
+	f.okay(app[0].Collection("audit").InsertOne(mongo.NewSessionContext(f.ctx, open), store.Doc()))
 	f.ok(f.side.Prepare(f.ctx))
 	f.ok(open.CommitTransaction(f.ctx))
 
@@ -286,8 +287,8 @@ func (f *fixture) fenceAsReleased() {
 	f.run(f.admin, "createRole", reading, "roles", bson.A{}, "privileges", bson.A{f.on("", "find")})
 	f.run(f.admin, "createRole", opening, "roles", bson.A{"readWrite"}, "privileges", bson.A{})
 	f.run(f.admin, "grantRolesToUser", mongotest.AppUser, "roles", bson.A{other, reading, opening})
-	f.okay(f.admin.Collection("_tidemark").UpdateByID(f.ctx, stateID,
-		doc("$set", doc("users", bson.A{doc("user", mongotest.AppUser, "db", f.database.Name, "roles", bson.A{f.readWrite()})}))))
+	f.okay(f.admin.Collection("_tidemark").UpdateByID(f.ctx, store.StateID,
+		store.Doc("$set", store.Doc("users", bson.A{store.Doc("user", mongotest.AppUser, "db", f.database.Name, "roles", bson.A{f.readWrite()})}))))
 }
 
 func fenceAdoptsRecordedUsers(t *testing.T, c *mongotest.Cluster) {
@@ -296,7 +297,7 @@ func fenceAdoptsRecordedUsers(t *testing.T, c *mongotest.Cluster) {
 		f.fenceAsReleased()
 		for _, step := range steps {
 			f.moveFence(step)
-			f.wantAccess(step.String(), f.entrances(), access.At(step, f.side.routers))
+			f.wantAccess(step.String(), f.entrances(), access.At(step, f.side.Routers))
 		}
 		f.ok(f.side.Retire(f.ctx, true))
 		f.wantOwnRolesOnly()
@@ -310,21 +311,21 @@ func fenceStopsOpenCursors(t *testing.T, c *mongotest.Cluster) {
 	for id := range int64(3) {
 		f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, accountDocument(id)))
 	}
-	cursor, err := reports.RunCommandCursor(f.ctx, doc("find", "accounts", "batchSize", 0))
+	cursor, err := reports.RunCommandCursor(f.ctx, store.Doc("find", "accounts", "batchSize", 0))
 	f.ok(err)
 	stream, err := reports.Collection("accounts").Watch(f.ctx, bson.A{})
 	f.ok(err)
 	f.moveFence(side.Frozen, side.Closed)
-	f.require(!cursor.Next(f.ctx) && hasCode(cursor.Err(), codeUnauthorized), "a cursor went on past the close (%v)", cursor.Err())
-	f.require(!stream.Next(f.ctx) && hasCode(stream.Err(), codeUnauthorized), "a change stream went on past the close (%v)", stream.Err())
+	f.require(!cursor.Next(f.ctx) && store.HasCode(cursor.Err(), store.CodeUnauthorized), "a cursor went on past the close (%v)", cursor.Err())
+	f.require(!stream.Next(f.ctx) && store.HasCode(stream.Err(), store.CodeUnauthorized), "a change stream went on past the close (%v)", stream.Err())
 }
 
 func fenceWorksWithoutListingEveryUser(t *testing.T, c *mongotest.Cluster) {
 	f := withAudit(newFixture(t, c))
 	change := func(command string) {
 		f.run(c.Admin.Database("admin"), command, "tidemark_"+f.database.Name,
-			"privileges", bson.A{doc("resource", doc("cluster", true), "actions", bson.A{"viewUser"})})
-		f.ok(f.side.routers.Refresh(f.ctx))
+			"privileges", bson.A{store.Doc("resource", store.Doc("cluster", true), "actions", bson.A{"viewUser"})})
+		f.ok(f.side.Routers.Refresh(f.ctx))
 	}
 	wantProblem := func() {
 		problems, err := f.side.Check(f.ctx)

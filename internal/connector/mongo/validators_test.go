@@ -8,6 +8,8 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"pgregory.net/rapid"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/record/recordtest"
@@ -18,7 +20,7 @@ import (
 func oddValues() []any {
 	values := []any{
 		nil, true, int32(-7), int64(math.MaxInt64), int64(math.MinInt64), 0.25, -0.125, 19.99, 3.0, 1e18, 1234567890123.125, 123456789012345.25, math.NaN(), math.Inf(-1),
-		"text", "7", "2020-01-01", bson.DateTime(0), bson.NewObjectID(), bson.Binary{Data: []byte("b")}, bson.A{}, doc("a", 1), doc("date", bson.DateTime(5), "micros", 7),
+		"text", "7", "2020-01-01", bson.DateTime(0), bson.NewObjectID(), bson.Binary{Data: []byte("b")}, bson.A{}, store.Doc("a", 1), store.Doc("date", bson.DateTime(5), "micros", 7),
 	}
 	for _, text := range []string{"1.500", "1.505", "-0", "0E+900", "12E+3", "NaN", "Infinity", "99999999999999.99", "1234567890123456789012345678901.25"} {
 		d, _ := bson.ParseDecimal128(text)
@@ -50,9 +52,9 @@ func TestValidatorRefusesNoDocumentThatARowCanHold(t *testing.T) {
 				documents = append(documents, slices.Replace(slices.Clone(fields), i, i+1, bson.E{Key: fields[i].Key, Value: value}))
 			}
 		}
-		validator, _ := demands{codec: codec, withSchema: true, spellings: slices.DeleteFunc(codec.Spellings(), func(s mapping.Spelling) bool { return !s.Unfit })}.validator()
-		found, err := db.Aggregate(t.Context(), bson.A{doc("$documents", doc("$literal", documents)), doc("$match", doc("$nor", bson.A{validator}))})
-		failing, err := all[bson.Raw](t.Context(), found, err)
+		validator, _ := shape.Demands{Codec: codec, WithSchema: true, Spellings: slices.DeleteFunc(codec.Spellings(), func(s mapping.Spelling) bool { return !s.Unfit })}.Validator()
+		found, err := db.Aggregate(t.Context(), bson.A{store.Doc("$documents", store.Doc("$literal", documents)), store.Doc("$match", store.Doc("$nor", bson.A{validator}))})
+		failing, err := store.All[bson.Raw](t.Context(), found, err)
 		if err != nil {
 			r.Fatal(err)
 		}

@@ -11,6 +11,8 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -36,11 +38,11 @@ func wideTable(width int, name func(column int) string) (*record.Table, bson.M) 
 
 func validatedBy(t testing.TB, db *mongo.Database, table *record.Table) (*mongo.Collection, bson.Raw) {
 	codec := mapping.NewCodec(table)
-	validator, _ := demands{codec: codec, withSchema: true, breaches: breaches(codec, table.Checks, refusesUnfit, lateRules{})}.validator()
+	validator, _ := shape.Demands{Codec: codec, WithSchema: true, Breaches: shape.Breaches(codec, table.Checks, store.RefusesUnfit, shape.LateRules{})}.Validator()
 	name := fmt.Sprint("wide", len(table.Columns))
 	raw, err := bson.Marshal(validator)
 	if err == nil {
-		err = db.RunCommand(t.Context(), doc("create", name, "validator", validator)).Err()
+		err = db.RunCommand(t.Context(), store.Doc("create", name, "validator", validator)).Err()
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -65,27 +67,27 @@ func TestWideValidatorSearchesForFewFieldsAndRefusesAsMuch(t *testing.T) {
 	if err := wide.FindOne(t.Context(), quick).Err(); err != nil {
 		t.Errorf("a sound document needs the slow way: %v", err)
 	}
-	twice := doc("_id", 2)
+	twice := store.Doc("_id", 2)
 	for field, value := range document {
 		if field != "_id" {
 			twice = append(twice, bson.E{Key: field, Value: value})
 		}
 	}
-	if _, err := wide.InsertOne(t.Context(), append(twice, twice[1])); !hasCode(err, 121) || !strings.Contains(err.Error(), "each field once") {
+	if _, err := wide.InsertOne(t.Context(), append(twice, twice[1])); !store.HasCode(err, 121) || !strings.Contains(err.Error(), "each field once") {
 		t.Errorf("a field twice gave %.300v", err)
 	}
-	set := func(column int, to any) bson.D { return doc("$set", doc(name(column), to)) }
+	set := func(column int, to any) bson.D { return store.Doc("$set", store.Doc(name(column), to)) }
 	for _, c := range []struct {
 		update bson.D
 		words  string
 	}{
-		{set(1585, nil), ""}, {doc("$unset", doc(name(1), 1)), ""}, {set(1591, strings.Repeat("x", 51)), ""},
+		{set(1585, nil), ""}, {store.Doc("$unset", store.Doc(name(1), 1)), ""}, {set(1591, strings.Repeat("x", 51)), ""},
 		{set(1591, strings.Repeat("x", 52)), "maxLength"}, {set(1, "\x00"), "pattern"}, {set(4, "true"), "bsonType"}, {set(1594, nil), "bsonType"},
 		{set(5, int64(1<<31)), "maximum"}, {set(2, 0.125), "Decimal128"}, {set(1590, -1), "covered1590"}, {set(1595, 1), "additionalProperties"},
-		{doc("$set", doc(name(0)+"\n", 1)), "additionalProperties"}, {doc("$set", doc(name(3)+"__us", "x")), "bsonType"}, {doc("$unset", doc(name(1594), 1)), "required"},
+		{store.Doc("$set", store.Doc(name(0)+"\n", 1)), "additionalProperties"}, {store.Doc("$set", store.Doc(name(3)+"__us", "x")), "bsonType"}, {store.Doc("$unset", store.Doc(name(1594), 1)), "required"},
 	} {
 		_, err := wide.UpdateByID(t.Context(), 1, c.update)
-		refusedRightly := hasCode(err, 121) && strings.Contains(err.Error(), c.words) && !strings.Contains(err.Error(), "covered1585")
+		refusedRightly := store.HasCode(err, 121) && strings.Contains(err.Error(), c.words) && !strings.Contains(err.Error(), "covered1585")
 		if c.words == "" && err != nil || c.words != "" && !refusedRightly {
 			t.Errorf("%v gave %.300v, want %q", c.update, err, c.words)
 		}
@@ -100,12 +102,12 @@ func TestOnePassTakesJustWhatItsSchemaDoes(t *testing.T) {
 	values := []any{
 		nil, true, 0, -1, 32768, int64(1 << 31), int64(math.MinInt64), 2.0, 0.5, 0.125, 1e300, math.NaN(), math.Inf(1), math.Inf(-1), 1e8, -1e8,
 		decimal("1.50"), decimal("1.505"), decimal("99999999.99"), decimal("1E8"), decimal("NaN"), decimal("-Infinity"), decimal("300"), decimal("1E-6000"),
-		"", "ok", "éé", "long", "a\x00", "1.5", "10.0.0.1", bson.Symbol("ok"), []byte("ab"), now, bson.A{}, bson.A{1}, bson.A{"ok"}, bson.A{doc("v", 1)}, bson.Undefined{},
-		doc(), doc("v", 1), doc("v", "ok"), doc("v", nil), doc("v", 1, "w", 1), doc("date", now, "micros", 5), doc("date", now, "micros", 1000), doc("date", now), doc("date", now, "micros", 5, "x", 1),
+		"", "ok", "éé", "long", "a\x00", "1.5", "10.0.0.1", bson.Symbol("ok"), []byte("ab"), now, bson.A{}, bson.A{1}, bson.A{"ok"}, bson.A{store.Doc("v", 1)}, bson.Undefined{},
+		store.Doc(), store.Doc("v", 1), store.Doc("v", "ok"), store.Doc("v", nil), store.Doc("v", 1, "w", 1), store.Doc("date", now, "micros", 5), store.Doc("date", now, "micros", 1000), store.Doc("date", now), store.Doc("date", now, "micros", 5, "x", 1),
 	}
-	documents := []bson.D{doc("_id", -1), doc("_id", -2, "other", 1), doc("_id", -3, mapping.BlankField, 1), doc("_id", -4, "other.ts", 1), doc("_id", -5, mapping.BlankField, 1, "other", 1)}
+	documents := []bson.D{store.Doc("_id", -1), store.Doc("_id", -2, "other", 1), store.Doc("_id", -3, mapping.BlankField, 1), store.Doc("_id", -4, "other.ts", 1), store.Doc("_id", -5, mapping.BlankField, 1, "other", 1)}
 	for i, value := range values {
-		documents = append(documents, doc("_id", 2*i, "v", value), doc("_id", 2*i+1, "v", doc("v", value)))
+		documents = append(documents, store.Doc("_id", 2*i, "v", value), store.Doc("_id", 2*i+1, "v", store.Doc("v", value)))
 	}
 	if _, err := c.InsertMany(t.Context(), documents); err != nil {
 		t.Fatal(err)
@@ -128,7 +130,7 @@ func TestOnePassTakesJustWhatItsSchemaDoes(t *testing.T) {
 			codec := mapping.NewCodec(&record.Table{Name: "t", Key: []int{0}, Columns: []record.Column{{Name: "id", Type: record.Int32}, column}, Retired: []string{mapping.BlankField}})
 			schema := codec.Schema()
 			quick, left := codec.InOnePass(schema, slices.Repeat([]any{false}, 100))
-			if got, want := matching(append(quick, doc("$jsonSchema", doc("properties", append(doc(), left...)))...)), matching(doc("$jsonSchema", schema)); got != want {
+			if got, want := matching(append(quick, store.Doc("$jsonSchema", store.Doc("properties", append(store.Doc(), left...)))...)), matching(store.Doc("$jsonSchema", schema)); got != want {
 				t.Errorf("for %+v one pass takes\n%s, and the schema\n%s", column, got, want)
 			}
 		}
@@ -140,11 +142,11 @@ func TestManyChecksAloneAreKeptInOnePass(t *testing.T) {
 	db := mongotest.New(t, mongotest.Options{CacheGiB: 0.25}).Admin.Database("wide")
 	table, _ := wideTable(600, func(i int) string { return fmt.Sprint("c", i) })
 	codec := mapping.NewCodec(table)
-	validator, _ := demands{codec: codec, breaches: breaches(codec, table.Checks, refusesSpellings, lateRules{})}.validator()
-	if err := db.RunCommand(t.Context(), doc("create", "finished", "validator", validator)).Err(); err != nil {
+	validator, _ := shape.Demands{Codec: codec, Breaches: shape.Breaches(codec, table.Checks, store.RefusesSpellings, shape.LateRules{})}.Validator()
+	if err := db.RunCommand(t.Context(), store.Doc("create", "finished", "validator", validator)).Err(); err != nil {
 		t.Fatal(err)
 	}
-	for i, document := range []bson.D{doc("c5", 1, "new", "field"), doc("c5", -1), doc("c5", -1, "c5", 1)} {
+	for i, document := range []bson.D{store.Doc("c5", 1, "new", "field"), store.Doc("c5", -1), store.Doc("c5", -1, "c5", 1)} {
 		if _, err := db.Collection("finished").InsertOne(t.Context(), document); i == 0 && err != nil || i > 0 && !strings.Contains(fmt.Sprint(err), "covered5") {
 			t.Errorf("%v gave %.300v", document, err)
 		}
@@ -165,7 +167,7 @@ func BenchmarkValidatorOfAWideTable(b *testing.B) {
 		}
 		b.Run(fmt.Sprint(width), func(b *testing.B) {
 			for b.Loop() {
-				if _, err := wide.UpdateMany(b.Context(), doc(), doc("$inc", doc("c0", 1))); err != nil {
+				if _, err := wide.UpdateMany(b.Context(), store.Doc(), store.Doc("$inc", store.Doc("c0", 1))); err != nil {
 					b.Fatal(err)
 				}
 			}

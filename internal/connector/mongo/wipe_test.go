@@ -8,6 +8,8 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/connector/mongo/replay"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/budget"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -16,9 +18,9 @@ import (
 // Someone's transaction holds the first document, so only a wipe that runs its transactions side by side gets further.
 func TestWipeGoesOnPastATransactionThatWaits(t *testing.T) {
 	onEachTopology(t, func(t *testing.T, c *mongotest.Cluster) {
-		const rows = 3*loadsInFlight*wipeRows/2 + 7
+		const rows = 3*store.LoadsInFlight*replay.WipeRows/2 + 7
 		f := newFixture(t, c).copying()
-		accounts, documents := f.admin.Collection("accounts"), []bson.D{doc("_id", bson.MaxKey{})}
+		accounts, documents := f.admin.Collection("accounts"), []bson.D{store.Doc("_id", bson.MaxKey{})}
 		for id := range int64(rows) {
 			documents = append(documents, accountDocument(id))
 		}
@@ -27,20 +29,20 @@ func TestWipeGoesOnPastATransactionThatWaits(t *testing.T) {
 		f.ok(err)
 		defer holder.EndSession(f.ctx)
 		f.ok(holder.StartTransaction())
-		f.okay(accounts.UpdateByID(mongo.NewSessionContext(f.ctx, holder), int64(0), doc("$inc", doc("touched", 1))))
+		f.okay(accounts.UpdateByID(mongo.NewSessionContext(f.ctx, holder), int64(0), store.Doc("$inc", store.Doc("touched", 1))))
 
 		wiped := make(chan error, 1)
 		go func() {
 			wiped <- f.side.MoveGates(f.ctx, 0, f.config.Tables, side.Gate{Generation: 2, Step: side.GateWiped})
 		}()
 		f.ok(retry.Until(f.ctx, func() (bool, error) {
-			left, err := accounts.CountDocuments(f.ctx, doc("_id", doc("$gte", 3*wipeRows)))
+			left, err := accounts.CountDocuments(f.ctx, store.Doc("_id", store.Doc("$gte", 3*replay.WipeRows)))
 			return err != nil || left == 0 || len(wiped) > 0, err
 		}))
 		f.require(len(wiped) == 0, "the wipe ended while a document was held")
 		f.ok(holder.AbortTransaction(f.ctx))
 		f.ok(<-wiped)
-		left, err := accounts.CountDocuments(f.ctx, doc())
+		left, err := accounts.CountDocuments(f.ctx, store.Doc())
 		f.require(err == nil && left == 0, "%d documents are left (%v)", left, err)
 	})
 }
@@ -52,7 +54,7 @@ func TestWipeHalvesRunsThatTheCacheRollsBack(t *testing.T) {
 	f := newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25})).copying()
 	accounts := f.admin.Collection("accounts")
 	var documents []bson.D
-	for id := range int64(4 * wipeRows) {
+	for id := range int64(4 * replay.WipeRows) {
 		words := make([]int64, 150)
 		for i := range words {
 			words[i] = 7*id + int64(i)
@@ -60,9 +62,9 @@ func TestWipeHalvesRunsThatTheCacheRollsBack(t *testing.T) {
 		documents = append(documents, append(accountDocument(id), bson.E{Key: "words", Value: words}))
 	}
 	f.okay(accounts.InsertMany(f.ctx, documents))
-	f.okay(accounts.Indexes().CreateMany(f.ctx, []mongo.IndexModel{{Keys: doc("words", 1)}, {Keys: doc("words", 1, "_id", 1)}}))
+	f.okay(accounts.Indexes().CreateMany(f.ctx, []mongo.IndexModel{{Keys: store.Doc("words", 1)}, {Keys: store.Doc("words", 1, "_id", 1)}}))
 
 	f.ok(f.side.MoveGates(f.ctx, 0, f.config.Tables, side.Gate{Generation: 2, Step: side.GateWiped}))
-	left, err := accounts.CountDocuments(f.ctx, doc())
+	left, err := accounts.CountDocuments(f.ctx, store.Doc())
 	f.require(err == nil && left == 0, "%d documents are left (%v)", left, err)
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
+	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -23,29 +25,27 @@ const (
 	yieldedAtOnce, yieldedAtOnceSharded = 64, 4
 )
 
-var _ side.Yielder = (*Side)(nil)
-
 // CanYield implements side.Yielder.
 func (s *Side) CanYield(ctx context.Context, collections []string) error {
-	if most := map[bool]int{false: yieldedAtOnce, true: yieldedAtOnceSharded}[s.sharded()]; len(collections) > most {
+	if most := map[bool]int{false: yieldedAtOnce, true: yieldedAtOnceSharded}[s.Sharded()]; len(collections) > most {
 		return fmt.Errorf("one pause has time to close %d collections; take fewer tables out at a time, or roll back first", most)
 	}
-	login, err := access.ReadLogin(ctx, s.admin)
+	login, err := access.ReadLogin(ctx, s.Admin)
 	if err != nil {
 		return err
 	}
 	if len(login.Users) > 0 {
-		if err := refusal(s.rightsProblems(login, need{db: s.db.Name(), actions: shelvingActions})); err != nil {
+		if err := store.Refusal(s.RightsProblems(login, store.Need{DB: s.DB.Name(), Actions: shape.ShelvingActions})); err != nil {
 			return err
 		}
 	}
-	return inParallel(ctx, collections, func(ctx context.Context, name string) error {
-		if indexes, err := s.building(ctx, name); err != nil {
+	return store.InParallel(ctx, collections, func(ctx context.Context, name string) error {
+		if indexes, err := s.BuildsUnderWay(ctx, name); err != nil {
 			return err
 		} else if len(indexes) > 0 {
 			return fmt.Errorf("collection %q cannot be closed while the indexes %q are being built: wait for that, or end it with dropIndexes", name, indexes)
 		}
-		if err := call.Probe(ctx, s.db, []string{name}, yieldPatience); err != nil {
+		if err := call.Probe(ctx, s.DB, []string{name}, yieldPatience); err != nil {
 			return fmt.Errorf("collection %q cannot be closed until every open transaction on it has ended: %w", name, err)
 		}
 		return nil
@@ -55,12 +55,12 @@ func (s *Side) CanYield(ctx context.Context, collections []string) error {
 // Yield implements side.Yielder.
 func (s *Side) Yield(ctx context.Context, attempt uint64, collections []string) error {
 	// The state is read second, so no collection in this catalog is from after the opening.
-	catalog, err := s.catalog(ctx)
+	catalog, err := s.Catalog(ctx)
 	if err != nil {
 		return err
 	}
-	v, err := s.currentView(ctx, scope{lists: true})
-	if err != nil || v.fence() != (side.Fence{Attempt: attempt, Step: side.Closed}) {
+	v, err := s.CurrentView(ctx, store.Scope{Lists: true})
+	if err != nil || v.Fence() != (side.Fence{Attempt: attempt, Step: side.Closed}) {
 		return err
 	}
 	// A reader's transaction that has begun since CanYield would keep every table closed.
@@ -68,7 +68,7 @@ func (s *Side) Yield(ctx context.Context, attempt uint64, collections []string) 
 	defer stop()
 	go func() {
 		for retry.Sleep(expelling, yieldPatience) == nil {
-			_ = s.fence.access(&v.state).Expel(expelling) // the rename stays blocked, and this tries again
+			_ = s.Access(&v.State).Expel(expelling) // the rename stays blocked, and this tries again
 		}
 	}()
 	return s.putAway(ctx, catalog, collections)
@@ -76,20 +76,20 @@ func (s *Side) Yield(ctx context.Context, attempt uint64, collections []string) 
 
 // YieldAgain implements side.Yielder. A standby's empty collection is as a leave has left it.
 func (s *Side) YieldAgain(ctx context.Context, collections []string) error {
-	catalog, err := s.catalog(ctx)
+	catalog, err := s.Catalog(ctx)
 	if err != nil {
 		return err
 	}
-	v, err := s.readView(ctx)
-	if err != nil || v.Migration != s.config.Migration || v.Ended {
+	v, err := s.ReadView(ctx)
+	if err != nil || v.Migration != s.Config.Migration || v.Ended {
 		return err
 	}
 	var stale []string
 	for _, name := range collections {
-		if !slices.Contains(v.Collections, name) || catalog[name].placeholder() {
+		if !slices.Contains(v.Collections, name) || shape.Placeholder(catalog[name]) {
 			continue
 		}
-		if empty, err := s.isEmpty(ctx, name); err != nil {
+		if empty, err := s.IsEmpty(ctx, name); err != nil {
 			return err
 		} else if !empty || v.Step == side.Live {
 			stale = append(stale, name)
@@ -103,27 +103,27 @@ func (s *Side) YieldAgain(ctx context.Context, collections []string) error {
 
 // Holds implements side.Yielder.
 func (s *Side) Holds(ctx context.Context, collection string) (bool, error) {
-	v, err := s.readView(ctx)
+	v, err := s.ReadView(ctx)
 	if err != nil {
 		return false, err
 	}
-	catalog, err := s.catalog(ctx)
+	catalog, err := s.Catalog(ctx)
 	released := slices.Contains(v.Released, collection) && !slices.Contains(v.Collections, collection)
-	return !released && !catalog[collection].placeholder(), err
+	return !released && !shape.Placeholder(catalog[collection]), err
 }
 
-func (s *Side) putAway(ctx context.Context, catalog map[string]catalogEntry, collections []string) error {
-	return s.unblocked(ctx, access.Grace, func() error {
-		return inParallel(ctx, collections, func(ctx context.Context, name string) error {
+func (s *Side) putAway(ctx context.Context, catalog map[string]store.CatalogEntry, collections []string) error {
+	return s.Unblocked(ctx, access.Grace, func() error {
+		return store.InParallel(ctx, collections, func(ctx context.Context, name string) error {
 			entry, exists := catalog[name]
-			if entry.placeholder() {
+			if shape.Placeholder(entry) {
 				return nil
 			} else if exists {
-				if err := s.moveTo(ctx, keptShelf, entry); err != nil {
+				if err := s.MoveTo(ctx, shape.KeptShelf, entry); err != nil {
 					return err
 				}
 			}
-			return s.createPlaceholder(ctx, name, yieldedText)
+			return s.CreatePlaceholder(ctx, name, yieldedText)
 		})
 	})
 }

@@ -2,14 +2,15 @@ package postgres
 
 import (
 	"context"
-	_ "embed" // for the checks
+	_ "embed"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/replay"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
+	"github.com/tidemark/tidemark/internal/connector/postgres/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -46,9 +47,9 @@ func (s *Side) Check(ctx context.Context) ([]side.Problem, error) {
 		return nil, err
 	}
 	problems = append(problems, more...)
-	installed, err := s.state.Installed(ctx)
+	installed, err := s.State.Installed(ctx)
 	if installed {
-		err = s.state.Vacant(ctx)
+		err = s.State.Vacant(ctx)
 	}
 	switch occupied, ok := errors.AsType[*state.OccupiedError](err); {
 	case ok && !occupied.Finished:
@@ -68,7 +69,7 @@ func (s *Side) checkSender(ctx context.Context, known []side.Problem) []side.Pro
 	if refuses(known) {
 		return nil
 	}
-	if _, err := s.slot.Timeline(ctx); err != nil {
+	if _, err := s.Slot.Timeline(ctx); err != nil {
 		return []side.Problem{{
 			Text: "the server takes no replication connection: " + err.Error(),
 			Fix:  "connect to the primary itself, not through a pooler or a proxy, as a user who may replicate",
@@ -77,61 +78,44 @@ func (s *Side) checkSender(ctx context.Context, known []side.Problem) []side.Pro
 	return nil
 }
 
-// inPublic finds the schema that the migration's names leave out, and that the server prints.
-var inPublic = regexp.MustCompile(`(^| )public[.]`)
-
-func (s *Side) problems(ctx context.Context, tables []uint32, queries ...string) (problems []side.Problem, err error) {
-	for _, query := range queries {
-		more, err := s.state.Problems(ctx, query, tables, s.config)
-		if err != nil {
-			return nil, err
-		}
-		for _, p := range more {
-			p.Text = inPublic.ReplaceAllString(p.Text, "$1")
-			problems = append(problems, p)
-		}
-	}
-	return problems, nil
-}
-
 func (s *Side) checkStart(ctx context.Context, relations map[string]*catalog.Relation) ([]side.Problem, error) {
-	problems, err := s.problems(ctx, oidsOf(relations), startChecks, roleChecks, serverChecks, switchChecks)
+	problems, err := s.Problems(ctx, store.OIDsOf(relations), startChecks, roleChecks, serverChecks, switchChecks)
 	if err != nil {
 		return nil, err
 	}
-	crossings, err := s.crossings(ctx, oidsOf(relations))
+	crossings, err := s.crossings(ctx, store.OIDsOf(relations))
 	if err != nil {
 		return nil, err
 	}
 	problems = append(problems, crossingProblems(crossings)...)
-	connections, err := s.checkConnections(ctx)
+	connections, err := s.CheckConnections(ctx)
 	if err != nil {
 		return nil, err
 	}
-	confinements, err := s.checkConfinement(ctx, oidsOf(relations))
+	confinements, err := s.CheckConfinement(ctx, store.OIDsOf(relations))
 	if err != nil {
 		return nil, err
 	}
-	keepers, err := s.state.CheckKeepers(ctx)
+	keepers, err := s.State.CheckKeepers(ctx)
 	if err != nil {
 		return nil, err
 	}
-	settings, err := s.checkSettings(ctx, relations)
-	return slices.Concat(problems, connections, confinements, keepers, settings, s.checkStandby(ctx), excludedProblems(relations)), err
+	settings, err := s.CheckSettings(ctx, relations)
+	return slices.Concat(problems, connections, confinements, keepers, settings, s.CheckStandby(ctx), replay.ExcludedProblems(relations)), err
 }
 
 // checkStanding also returns the tables that fit.
 func (s *Side) checkStanding(ctx context.Context) (map[string]*catalog.Relation, []side.Problem, error) {
-	relations, problems, err := s.describeConfigured(ctx)
+	relations, problems, err := s.DescribeConfigured(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	tables := oidsOf(relations)
-	server, err := s.problems(ctx, tables, standingChecks, fenceChecks)
+	tables := store.OIDsOf(relations)
+	server, err := s.Problems(ctx, tables, standingChecks, fenceChecks)
 	if err != nil {
 		return nil, nil, err
 	}
-	grants, err := s.state.StuckGrants(ctx, tables, s.config.Readers)
+	grants, err := s.State.StuckGrants(ctx, tables, s.Config.Readers)
 	return relations, slices.Concat(problems, server, grants), err
 }
 
@@ -141,15 +125,15 @@ func (s *Side) requireSound(ctx context.Context) ([]uint32, error) {
 	if i := slices.IndexFunc(problems, func(p side.Problem) bool { return !p.Warning }); i >= 0 {
 		return nil, problemError(problems[i])
 	}
-	return oidsOf(relations), err
+	return store.OIDsOf(relations), err
 }
 
 // requireClosable fails if closing the tables would not stop all writes to them, or would stop those to another table, or if replay could not write them.
 func (s *Side) requireClosable(ctx context.Context, tables []uint32) error {
 	problems, err := side.FindProblems(ctx,
-		func(ctx context.Context) ([]side.Problem, error) { return s.problems(ctx, tables, switchChecks) },
-		func(ctx context.Context) ([]side.Problem, error) { return s.checkOwners(ctx, tables) },
-		s.state.CheckKeepers,
+		func(ctx context.Context) ([]side.Problem, error) { return s.Problems(ctx, tables, switchChecks) },
+		func(ctx context.Context) ([]side.Problem, error) { return s.CheckOwners(ctx, tables) },
+		s.State.CheckKeepers,
 	)
 	if len(problems) > 0 {
 		return problemError(problems[0])

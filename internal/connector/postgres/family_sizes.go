@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/human"
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/store"
 	"github.com/tidemark/tidemark/internal/connector/postgres/value"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -40,13 +41,13 @@ func (s *Side) checkFamilySizes(ctx context.Context, relations map[string]*catal
 	if refuses(known) {
 		return nil, nil
 	}
-	for _, root := range s.config.Tables {
+	for _, root := range s.Config.Tables {
 		if !root.Embeds() {
 			continue
 		}
 		var key string
 		var size int64
-		err := s.pools.control.QueryRow(ctx, familySurvey(relations).largest(record.Apart([]*record.Table{root}))).Scan(&key, &size)
+		err := s.Pools.Control.QueryRow(ctx, familySurvey(relations).largest(record.Apart([]*record.Table{root}))).Scan(&key, &size)
 		if err != nil && !errors.Is(err, pgx.ErrNoRows) {
 			return nil, fmt.Errorf("measure the families of table %q: %w", root.Name, err)
 		}
@@ -77,7 +78,7 @@ func (f familySurvey) columns(m *record.Member, columns []int) string {
 	for _, i := range columns {
 		names = append(names, f.alias(m)+"."+f[m.Own.Name].Columns[i].SQL)
 	}
-	return list(names)
+	return store.List(names)
 }
 
 func (f familySurvey) linked(m *record.Member) string {
@@ -123,5 +124,5 @@ func (f familySurvey) bytesOf(child *record.Member) string {
 		}
 	}
 	return fmt.Sprintf("(SELECT coalesce(sum(bytes), 0) FROM (SELECT pg_catalog.octet_length(ROW(%s.*)::text) + %d FROM %s WHERE %s LIMIT %d) AS measured (bytes))",
-		f.alias(child), overhead, list(from), strings.Join(links, " AND "), measuredRows)
+		f.alias(child), overhead, store.List(from), strings.Join(links, " AND "), measuredRows)
 }

@@ -9,7 +9,7 @@ import (
 // largeObjectRisks names a database that has large objects. Any column may hold their numbers, as text does for some ORMs, so the catalogs cannot rule them out.
 func (s *Side) largeObjectRisks(ctx context.Context) ([]side.Problem, error) {
 	var exist bool
-	if err := s.pools.control.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_catalog.pg_largeobject_metadata)").Scan(&exist); err != nil || !exist {
+	if err := s.Pools.Control.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_catalog.pg_largeobject_metadata)").Scan(&exist); err != nil || !exist {
 		return nil, err
 	}
 	return []side.Problem{{

@@ -6,29 +6,29 @@ import (
 	"fmt"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
-	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/connector/postgres/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 // Prepare implements side.Lifecycle.
 func (s *Side) Prepare(ctx context.Context) error {
-	if s.config.Migration == "" {
+	if s.Config.Migration == "" {
 		return errors.New("there is no migration to prepare for")
 	}
 	tables, err := s.requireSound(ctx)
 	if err != nil {
 		return err
 	}
-	if err := s.state.Install(ctx, s.config); err != nil {
+	if err := s.State.Install(ctx, s.Config); err != nil {
 		return err
 	}
-	noted, err := s.state.Timeline(ctx)
+	noted, err := s.State.Timeline(ctx)
 	if err == nil && noted == 0 {
 		err = s.acceptTimeline(ctx)
 	}
-	restored, enlister := false, s.state
-	if err == nil && s.config.StandsBy != nil {
-		restored, err = s.config.StandsBy(ctx)
+	restored, enlister := false, s.State
+	if err == nil && s.Config.StandsBy != nil {
+		restored, err = s.Config.StandsBy(ctx)
 	}
 	if err != nil {
 		return err
@@ -44,99 +44,97 @@ func (s *Side) Prepare(ctx context.Context) error {
 
 // ensureSlot takes back a slot that it made too late, which nobody would drop.
 func (s *Side) ensureSlot(ctx context.Context) error {
-	if err := s.slot.Ensure(ctx); err != nil {
+	if err := s.Slot.Ensure(ctx); err != nil {
 		return err
 	}
-	fence, err := s.state.Fence(ctx)
+	fence, err := s.State.Fence(ctx)
 	if errors.Is(err, side.ErrNotPrepared) || fence.Step == side.Retired {
-		return errors.Join(side.ErrNotPrepared, s.slot.Drop(ctx))
+		return errors.Join(side.ErrNotPrepared, s.Slot.Drop(ctx))
 	}
 	return err
 }
 
 // Reshape implements side.Lifecycle. It passes over tables that no longer fit, since those are halted.
 func (s *Side) Reshape(ctx context.Context) error {
-	relations, _, err := s.describeConfigured(ctx)
+	relations, _, err := s.DescribeConfigured(ctx)
 	if err != nil {
 		return err
 	}
-	tables, err := s.state.PassOverNewPartitions(ctx, oidsOf(relations))
+	tables, err := s.State.PassOverNewPartitions(ctx, store.OIDsOf(relations))
 	if err != nil {
 		return err
 	}
-	return s.state.Enlist(ctx, tables)
+	return s.State.Enlist(ctx, tables)
 }
 
 // Release implements side.TableFencer.
 func (s *Side) Release(ctx context.Context, confirm func(context.Context) error) error {
-	return s.state.Release(ctx, s.planned(), confirm)
+	return s.State.Release(ctx, s.Planned(), confirm)
 }
-
-func (s *Side) planned() state.Planned { return inParts(record.Names(s.config.Tables)) }
 
 // RenewLog implements side.Streamer.
 func (s *Side) RenewLog(ctx context.Context, _ int) error {
 	if err := s.Reshape(ctx); err != nil {
 		return err
 	}
-	if err := s.state.NotePartitions(ctx); err != nil {
+	if err := s.State.NotePartitions(ctx); err != nil {
 		return err
 	}
 	if err := s.acceptTimeline(ctx); err != nil {
 		return err
 	}
-	if err := s.state.RewindBookmark(ctx); err != nil {
+	if err := s.State.RewindBookmark(ctx); err != nil {
 		return err
 	}
 	return s.ensureSlot(ctx)
 }
 
 func (s *Side) acceptTimeline(ctx context.Context) error {
-	timeline, err := s.slot.Timeline(ctx)
+	timeline, err := s.Slot.Timeline(ctx)
 	if err != nil {
 		return fmt.Errorf("connect to read the log: %w", err)
 	}
-	return s.state.AcceptTimeline(ctx, timeline)
+	return s.State.AcceptTimeline(ctx, timeline)
 }
 
 // DropLog implements side.Streamer. It drops the slot, which RenewLog makes again.
-func (s *Side) DropLog(ctx context.Context, _ int) error { return s.slot.Drop(ctx) }
+func (s *Side) DropLog(ctx context.Context, _ int) error { return s.Slot.Drop(ctx) }
 
 // Rehearse implements side.Lifecycle. It also gives new partitions their triggers, outside the pause.
 func (s *Side) Rehearse(ctx context.Context) error {
-	if err := s.pools.primary.Confirm(ctx, s.pools.standbys.Known()); err != nil {
+	if err := s.Pools.Primary.Confirm(ctx, s.Pools.Standbys.Known()); err != nil {
 		return err
 	}
-	fence, err := s.state.Fence(ctx)
+	fence, err := s.State.Fence(ctx)
 	if err != nil {
 		return err
 	}
-	err = once(ctx, s.rehearsed, s.state, fence.Step.String(), func() error {
+	err = store.Once(ctx, s.rehearsed, s.State, fence.Step.String(), func() error {
 		if fence.Step == side.Standby {
-			s.tryToNoteCounters(ctx)
+			s.TryToNoteCounters(ctx)
 		}
 		tables, err := s.requireSound(ctx)
 		if err == nil {
-			err = s.state.Enlist(ctx, tables)
+			err = s.State.Enlist(ctx, tables)
 		}
 		if err != nil {
 			return err
 		} else if fence.Step != side.Live {
-			return errors.Join(s.state.RequireReach(ctx), s.state.RequireGrants(ctx))
+			return errors.Join(s.State.RequireReach(ctx), s.State.RequireGrants(ctx))
 		}
-		return errors.Join(s.requireClosable(ctx, tables), s.state.RequireReach(ctx), s.state.RequireNoStrays(ctx, s.planned()))
+		return errors.Join(s.requireClosable(ctx, tables), s.State.RequireReach(ctx), s.State.RequireNoStrays(ctx, s.Planned()))
 	})
 	if err != nil {
 		return err
 	}
-	if _, err := s.pools.replay.Exec(ctx, replicaRole); err != nil { // an open session keeps the role when the right is revoked
+	if _, err := s.Pools.Replay.Exec(ctx, store.ReplicaRole); err != nil { // an open session keeps the role when the right is revoked
 		return fmt.Errorf("connect for replay: %w", err)
 	}
-	if err := s.slot.Usable(ctx); err != nil {
+	if err := s.Slot.Usable(ctx); err != nil {
 		return err
 	}
 	if fence.Step == side.Standby {
-		s.searchImported(ctx)
+		s.SearchImported(ctx)
 	}
 	return s.Vet(ctx)
 }
@@ -144,24 +142,15 @@ func (s *Side) Rehearse(ctx context.Context) error {
 // Retire implements side.Lifecycle.
 func (s *Side) Retire(ctx context.Context, live bool) error {
 	release := func() error {
-		return errors.Join(s.dropSlot(ctx), s.state.ReleaseExcluded(ctx, inParts(s.config.Excluded)))
+		return errors.Join(s.DropSlot(ctx), s.State.ReleaseExcluded(ctx, store.InParts(s.Config.Excluded)))
 	}
 	for {
 		// Dropping the state locks its tables in another order than late work on them does.
-		if err := s.state.Retire(ctx, live, release); state.Code(err) != state.Deadlock {
+		if err := s.State.Retire(ctx, live, release); state.Code(err) != state.Deadlock {
 			return err
 		}
 	}
 }
 
 // RetainedBytes implements side.Lifecycle.
-func (s *Side) RetainedBytes(ctx context.Context) (int64, error) { return s.slot.RetainedBytes(ctx) }
-
-// Settle implements side.Reader.
-func (s *Side) Settle(ctx context.Context) error {
-	relations, _, err := s.describeConfigured(ctx)
-	if err != nil {
-		return err
-	}
-	return s.state.Settle(ctx, oidsOf(relations))
-}
+func (s *Side) RetainedBytes(ctx context.Context) (int64, error) { return s.Slot.RetainedBytes(ctx) }

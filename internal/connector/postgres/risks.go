@@ -10,22 +10,22 @@ import (
 // Risks implements side.Lifecycle.
 func (s *Side) Risks(ctx context.Context) ([]side.Problem, error) {
 	return side.FindProblems(ctx, // One finder a line.
-		s.freshStandbysOutOfReach,
+		s.FreshStandbysOutOfReach,
 		s.ofTables(s.sequenceRisks),
 		s.ofTables(s.versionRisks),
-		s.ofTables(s.subscriberRisks),
-		s.allTablesRisks,
-		s.ofTables(s.reachingTriggers),
-		s.ofTables(s.columnRightRisks),
+		s.ofTables(s.SubscriberRisks),
+		s.AllTablesRisks,
+		s.ofTables(s.ReachingTriggers),
+		s.ofTables(s.ColumnRightRisks),
 		s.largeObjectRisks,
-		s.ofTables(s.clientRisks),
+		s.ofTables(s.ClientRisks),
 	)
 }
 
 // ofTables gives a finder the migration's tables that fit their plan, by their OIDs.
 func (s *Side) ofTables(find func(context.Context, map[uint32]*catalog.Relation) ([]side.Problem, error)) func(context.Context) ([]side.Problem, error) {
 	return func(ctx context.Context) ([]side.Problem, error) {
-		relations, _, err := s.describeConfigured(ctx)
+		relations, _, err := s.DescribeConfigured(ctx)
 		if err != nil {
 			return nil, err
 		}

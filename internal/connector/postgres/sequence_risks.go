@@ -2,7 +2,7 @@ package postgres
 
 import (
 	"context"
-	_ "embed" // for the query
+	_ "embed"
 	"fmt"
 	"maps"
 	"slices"
@@ -20,12 +20,12 @@ var unmovedSequences string
 
 // sequenceRisks lists the sequences that a rollback may leave behind the numbers that the target has given out.
 func (s *Side) sequenceRisks(ctx context.Context, tables map[uint32]*catalog.Relation) ([]side.Problem, error) {
-	return s.risked.get(ctx, s.state, "sequences", func() ([]side.Problem, error) { return s.findSequenceRisks(ctx, tables) })
+	return s.Risked.Get(ctx, s.State, "sequences", func() ([]side.Problem, error) { return s.findSequenceRisks(ctx, tables) })
 }
 
 func (s *Side) findSequenceRisks(ctx context.Context, tables map[uint32]*catalog.Relation) (risks []side.Problem, err error) {
 	oids := slices.Collect(maps.Keys(tables))
-	fillers, err := rules.Fillers(ctx, s.pools.control, oids)
+	fillers, err := rules.Fillers(ctx, s.Pools.Control, oids)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +49,7 @@ func (s *Side) findSequenceRisks(ctx context.Context, tables map[uint32]*catalog
 	}
 	var table uint32
 	var schema, name string
-	rows, _ := s.pools.control.Query(ctx, unmovedSequences, oids, filled, sequences)
+	rows, _ := s.Pools.Control.Query(ctx, unmovedSequences, oids, filled, sequences)
 	_, err = pgx.ForEachRow(rows, []any{&table, &schema, &name}, func() error {
 		risk := side.Problem{Takeover: record.SequenceTakeover, Lost: catalog.Name(schema, name)}
 		if r := tables[table]; r == nil {

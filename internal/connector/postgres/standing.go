@@ -11,10 +11,10 @@ import (
 // Standing implements side.Fencer. Only a Retire can be unfinished: a fence's rights change in
 // the commit that stores it, and RenewLog does what is left of a Prepare.
 func (s *Side) Standing(ctx context.Context, _ int) (side.Standing, error) {
-	standing, err := side.StandingOf(s.state.Fence(ctx))
+	standing, err := side.StandingOf(s.State.Fence(ctx))
 	// Once a Retire has begun, the fence reads as Retired or not at all.
 	if err == nil && (!standing.Prepared() || standing.Fence.Step == side.Retired) {
-		standing.Unfinished, err = s.state.Retiring(ctx)
+		standing.Unfinished, err = s.State.Retiring(ctx)
 	}
 	if err != nil {
 		return side.Standing{}, err
@@ -32,16 +32,16 @@ func (s *Side) Standing(ctx context.Context, _ int) (side.Standing, error) {
 func (s *Side) occupant(ctx context.Context, prepared bool) (*side.Occupant, error) {
 	const setAside = "SELECT array(SELECT substr(nspname, length($1) + 1) FROM pg_namespace WHERE nspname ~ ('^' || $1 || '[a-z0-9]+$') ORDER BY oid)"
 	var o side.Occupant
-	if err := s.pools.control.QueryRow(ctx, setAside, state.Schema+"_").Scan(&o.Earlier); err != nil {
+	if err := s.Pools.Control.QueryRow(ctx, setAside, state.Schema+"_").Scan(&o.Earlier); err != nil {
 		return nil, err
 	}
 	if prepared {
-		o.Migration = s.config.Migration
+		o.Migration = s.Config.Migration
 		return &o, nil
 	}
-	installed, err := s.state.Installed(ctx)
+	installed, err := s.State.Installed(ctx)
 	if installed {
-		err = s.pools.control.QueryRow(ctx, "SELECT id FROM _tidemark.migration").Scan(&o.Migration)
+		err = s.Pools.Control.QueryRow(ctx, "SELECT id FROM _tidemark.migration").Scan(&o.Migration)
 	}
 	if err != nil {
 		return nil, err
@@ -52,11 +52,11 @@ func (s *Side) occupant(ctx context.Context, prepared bool) (*side.Occupant, err
 // tablesClosed takes longer the more tables there are.
 func (s *Side) tablesClosed(ctx context.Context) (closed bool, err error) {
 	var current bool // v0.3.0's state, which a restore can bring back, lacks what the next query needs
-	if err := s.pools.control.QueryRow(ctx, "SELECT to_regproc('_tidemark.planned') IS NOT NULL").Scan(&current); err != nil || !current {
+	if err := s.Pools.Control.QueryRow(ctx, "SELECT to_regproc('_tidemark.planned') IS NOT NULL").Scan(&current); err != nil || !current {
 		return false, err
 	}
-	planned := s.planned()
-	err = s.pools.control.QueryRow(ctx, `
+	planned := s.Planned()
+	err = s.Pools.Control.QueryRow(ctx, `
 		SELECT NOT EXISTS (
 			SELECT root FROM _tidemark.planned($1, $2)
 			EXCEPT SELECT member FROM _tidemark.members WHERE step >= $3

@@ -12,7 +12,9 @@ import (
 	"github.com/tidemark/tidemark/internal/base/human"
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/connector/postgres/confine"
+	"github.com/tidemark/tidemark/internal/connector/postgres/read"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
+	"github.com/tidemark/tidemark/internal/connector/postgres/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -31,7 +33,7 @@ const unloggedColumns = `
 
 // versionRisks lists the tables with every version whose versions may not all arrive as they were.
 func (s *Side) versionRisks(ctx context.Context, tables map[uint32]*catalog.Relation) ([]side.Problem, error) {
-	return s.risked.get(ctx, s.state, "versions", func() ([]side.Problem, error) { return s.findVersionRisks(ctx, tables) })
+	return s.Risked.Get(ctx, s.State, "versions", func() ([]side.Problem, error) { return s.findVersionRisks(ctx, tables) })
 }
 
 func (s *Side) findVersionRisks(ctx context.Context, tables map[uint32]*catalog.Relation) (risks []side.Problem, _ error) {
@@ -42,7 +44,7 @@ func (s *Side) findVersionRisks(ctx context.Context, tables map[uint32]*catalog.
 				return nil, err
 			}
 			risks = append(risks, more...)
-			if t := r.Table; t.MayCollide() && !s.config.Placement.OneLane(t, t.Collided()) { // only in a migration that an earlier release began
+			if t := r.Table; t.MayCollide() && !s.Config.Placement.OneLane(t, t.Collided()) { // only in a migration that an earlier release began
 				risks = append(risks, side.Problem{
 					Table: t.Name, Lost: t.Name + ".lanes", Fix: "run `" + human.Command("recopy", t.Name) + "`, which gives it one lane",
 					Text: fmt.Sprintf("every_version may skip a version of %s when a unique value passes between its rows, because its first such rule came when it had many lanes", t.Name),
@@ -56,7 +58,7 @@ func (s *Side) findVersionRisks(ctx context.Context, tables map[uint32]*catalog.
 func (s *Side) versionRisksOf(ctx context.Context, r *catalog.Relation) (risks []side.Problem, _ error) {
 	var large []string
 	var callable map[string]bool
-	if err := s.pools.control.QueryRow(ctx, unloggedColumns, r.OID).Scan(&large, &callable); err != nil {
+	if err := s.Pools.Control.QueryRow(ctx, unloggedColumns, r.OID).Scan(&large, &callable); err != nil {
 		return nil, err
 	}
 	t := r.Table
@@ -65,15 +67,15 @@ func (s *Side) versionRisksOf(ctx context.Context, r *catalog.Relation) (risks [
 	if len(large) > 0 {
 		risks = append(risks, side.Problem{
 			Table: t.Name, Lost: t.Name + ".large_values",
-			Text: fmt.Sprintf("every_version may skip a version of a row of %s whose key changes, because the log leaves out a large value of %s", t.Name, list(large)),
+			Text: fmt.Sprintf("every_version may skip a version of a row of %s whose key changes, because the log leaves out a large value of %s", t.Name, store.List(large)),
 			Fix:  "give the table and its partitions REPLICA IDENTITY FULL, if it has a primary key and no virtual column",
 		})
 	}
 	if len(callable) == 0 {
 		return risks, nil
 	}
-	rows, _ := s.pools.replay.Query(ctx, generationsQuery, r.OID)
-	generations, err := pgx.CollectRows(rows, pgx.RowToStructByPos[generation])
+	rows, _ := s.Pools.Replay.Query(ctx, read.GenerationsQuery, r.OID)
+	generations, err := pgx.CollectRows(rows, pgx.RowToStructByPos[read.Generation])
 	if err != nil {
 		return nil, err
 	}
@@ -109,16 +111,16 @@ func (s *Side) versionRisksOf(ctx context.Context, r *catalog.Relation) (risks [
 }
 
 // canCompute tries an expression on one of the table's rows, or on nulls, since no catalog shows what a function goes on to call.
-func (s *Side) canCompute(ctx context.Context, r *catalog.Relation, g generation) (bool, error) {
-	err := s.pools.replay.AcquireFunc(ctx, func(conn *pgxpool.Conn) (err error) {
-		q := query{sql: fmt.Sprintf("SELECT %s FROM (SELECT) AS one LEFT JOIN (SELECT * FROM %s AS t LIMIT 1) AS t ON true", g.Expression, r.SQL)}
-		if q.within, err = confinementOf(ctx, conn, r); err != nil {
+func (s *Side) canCompute(ctx context.Context, r *catalog.Relation, g read.Generation) (bool, error) {
+	err := s.Pools.Replay.AcquireFunc(ctx, func(conn *pgxpool.Conn) (err error) {
+		q := store.Query{SQL: fmt.Sprintf("SELECT %s FROM (SELECT) AS one LEFT JOIN (SELECT * FROM %s AS t LIMIT 1) AS t ON true", g.Expression, r.SQL)}
+		if q.Within, err = store.ConfinementOf(ctx, conn, r); err != nil {
 			return err
 		}
-		q.within.table = r.SQL
-		return run(ctx, conn, q)
+		q.Within.Table = r.SQL
+		return store.Run(ctx, conn, q)
 	})
-	if isBadValue(err) || confine.MetFence(ctx, s.pools.control, err) {
+	if store.IsBadValue(err) || confine.MetFence(ctx, s.Pools.Control, err) {
 		return true, nil
 	}
 	if state.Transient(err) {

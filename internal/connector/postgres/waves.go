@@ -2,9 +2,8 @@ package postgres
 
 import (
 	"context"
-	_ "embed" // for the query
+	_ "embed"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -12,6 +11,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
+	"github.com/tidemark/tidemark/internal/connector/postgres/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -19,54 +19,6 @@ import (
 
 //go:embed sql/crossings.sql
 var crossingsQuery string
-
-// fenceOfMoved returns a fence's refusal if a refused transaction names a table that an earlier wave has moved.
-// Outside a migration only the latest wave's fence is asked, and the others' refusals look like a lack of rights.
-func (s *Side) fenceOfMoved(ctx context.Context, txn side.Txn) error {
-	var tables []uint32
-	for _, op := range txn {
-		r, err := s.relation(ctx, op.Table)
-		if err != nil {
-			return s.refusal(err)
-		}
-		tables = append(tables, r.OID)
-	}
-	var moved bool
-	if err := s.pools.gateway.QueryRow(ctx, "SELECT $1::oid[] && ARRAY("+state.MovedTables+")", tables).Scan(&moved); err != nil {
-		return fmt.Errorf("%w: look for moved tables: %s", side.ErrUnavailable, err.Error())
-	}
-	if moved {
-		return &side.FencedError{Fence: side.Fence{Step: side.Retired}}
-	}
-	return nil
-}
-
-// refuseMoved puts a problem in the place of each table that an earlier wave has moved.
-func (s *Side) refuseMoved(ctx context.Context, d *description) error {
-	relations, problems := d.relations, d.problems
-	rows, _ := s.pools.control.Query(ctx, "SELECT nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid IN ("+state.MovedTables+")")
-	var schema, table string
-	moved := map[string]bool{}
-	if _, err := pgx.ForEachRow(rows, []any{&schema, &table}, func() error { moved[catalog.Name(schema, table)] = true; return nil }); err != nil {
-		return err
-	}
-	d.relations = slices.DeleteFunc(relations, func(r *catalog.Relation) bool {
-		if moved[r.Table.Name] {
-			problems = append(problems, side.Problem{Table: r.Table.Name})
-		}
-		return moved[r.Table.Name]
-	})
-	for i, p := range problems {
-		if moved[p.Table] {
-			problems[i] = side.Problem{
-				Table: p.Table, Moved: true, Text: "a finished migration moved this table's rows elsewhere, and left them closed here",
-				Fix: "leave it out: name the tables that are still to move under tables, or this one under exclude_tables",
-			}
-		}
-	}
-	d.problems = slices.Compact(problems)
-	return nil
-}
 
 // crossing is a foreign key between a table of the migration and one that is not.
 type crossing struct {
@@ -79,7 +31,7 @@ type crossing struct {
 }
 
 func (s *Side) crossings(ctx context.Context, tables []uint32) ([]crossing, error) {
-	rows, _ := s.pools.control.Query(ctx, fmt.Sprintf(crossingsQuery, state.MovedTables), tables)
+	rows, _ := s.Pools.Control.Query(ctx, fmt.Sprintf(crossingsQuery, state.MovedTables), tables)
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[crossing])
 }
 
@@ -97,7 +49,7 @@ func crossingProblems(crossings []crossing) (problems []side.Problem) {
 }
 
 func (c crossing) problem() side.Problem {
-	c.Child, c.Parent = inPublic.ReplaceAllString(c.Child, ""), inPublic.ReplaceAllString(c.Parent, "")
+	c.Child, c.Parent = store.InPublic.ReplaceAllString(c.Child, ""), store.InPublic.ReplaceAllString(c.Parent, "")
 	text := fmt.Sprintf("the foreign key %q leads from %s to %s, ", c.Constraint, c.Child, c.Parent)
 	switch {
 	case c.Moved:

@@ -13,7 +13,7 @@ const completeKeys = 1024
 // Complete returns a batch's changes with each partial row laid over
 // what the side stores, and without those whose key holds no row. A Receiver may call it
 // ahead of its transaction: if the lane moves meanwhile, that fails on the cursor.
-func Complete(ctx context.Context, store Store, changes []Change) ([]Change, error) {
+func Complete(ctx context.Context, store Gatherer, changes []Change) ([]Change, error) {
 	keys, held := map[*record.Table][]record.Key{}, map[RowID]record.Row{}
 	for i := range changes {
 		if c := &changes[i]; c.Row.Partial() {
@@ -31,7 +31,7 @@ func Complete(ctx context.Context, store Store, changes []Change) ([]Change, err
 			requests = append(requests, LookupRequest{Table: t, Keys: some})
 		}
 	}
-	entries, _, err := LookupAll(ctx, Of(store), requests)
+	entries, _, err := store.Gather(ctx, requests)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,59 @@
+package fence
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// SetValidators gives each collection the validator of its table, or takes it away. It leaves alone one that someone else has made.
+func (s *Keeper) SetValidators(ctx context.Context, level store.Vigilance, collections map[string]*store.Collection) error {
+	v, err := s.ViewOf(ctx, store.Scope{})
+	if err == nil && level == store.RefusesUnfit && v.Step == side.Standby {
+		v, err = s.exemptReplay(ctx, &v.State)
+	}
+	if err != nil {
+		return err
+	}
+	return s.shaper.ChangeValidators(ctx, &v.State, level, collections, nil)
+}
+
+// exemptReplay has replay bypass the validators. The source's rows may have a new label or a longer text before the plan hears of it.
+func (s *Keeper) exemptReplay(ctx context.Context, st *store.State) (*store.View, error) {
+	catalog, err := s.shaper.Catalog(ctx)
+	if err == nil {
+		_, err = s.readyToShut(ctx, st, catalog)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.ReadScope(ctx, store.Scope{})
+}
+
+// UndoLateWork implements side.Indexer.
+func (s *Keeper) UndoLateWork(ctx context.Context) error {
+	v, err := s.shaper.CurrentView(ctx, store.Scope{})
+	if err == nil && v.Step == side.Live && !v.Bypass { // as after an earlier release's cutover
+		v, err = s.exemptReplay(ctx, &v.State)
+	}
+	if err == nil && v.Step == side.Live {
+		// Any other validator may have come after the filling, which would then never end the excuse.
+		filling := func(c *store.Collection, entry store.CatalogEntry) shape.LateRules {
+			if late := shape.LateRulesOf(c, entry); !late.None() {
+				has, _ := entry.OwnValidator()
+				if _, title := shape.ValidatorUnder(c, &v.State, store.RefusesUnfit, late); has == title {
+					return late
+				}
+			}
+			return shape.LateRules{}
+		}
+		err = errors.Join(s.shaper.ChangeValidators(ctx, &v.State, store.RefusesUnfit, s.Tables, filling), s.shaper.SetImages(ctx, true))
+	}
+	if err != nil {
+		return err
+	}
+	return s.shaper.DropGivenUp(ctx)
+}

@@ -1,0 +1,255 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
+	"github.com/tidemark/tidemark/internal/connector/mongo/guard"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
+	"github.com/tidemark/tidemark/internal/core/placement"
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+var (
+	errHalve = errors.New("the transaction is to be tried in halves")
+	errYield = errors.New("a lane is losing its conflicts with loads")
+)
+
+func newLoadLimits(p side.Placement) map[int]*semaphore.Weighted {
+	limits := map[int]*semaphore.Weighted{placement.Home: semaphore.NewWeighted(store.RowsInFlight)}
+	for shard := range p.Shards {
+		limits[shard] = semaphore.NewWeighted(store.ShardLoadsInFlight * store.LeastLoadWeight)
+	}
+	return limits
+}
+
+// part is the rows of one transaction, which all belong on one shard or else to one lane.
+type part struct {
+	documents.Insertion
+	shard, lane int
+}
+
+// Load stores the rows whose keys replay has not written.
+func (s *Receiver) Load(ctx context.Context, load side.Load) (int, error) {
+	l := &loader{side: s, collection: s.CollectionOf(load.Table), moved: load.Moved, open: side.Gate{Generation: load.Generation, Step: side.GateOpen}}
+	// Every document is made first, so that a rejection stores nothing. Those of sparse rows are made again when their turn comes.
+	var parts []part
+	var rejected []side.Rejection
+	keep := !l.collection.Sparse(load.Entries)
+	for p, group := range l.scatter(load.Entries) {
+		for _, entries := range l.cut(group) {
+			if !keep {
+				parts, rejected = append(parts, part{documents.Insertion{Entries: entries}, p.shard, p.lane}), append(rejected, l.collection.Unfit(entries)...)
+				continue
+			}
+			encoded, unfit := l.collection.EncodeInsertion(entries)
+			defer encoded.Release()
+			parts, rejected = append(parts, part{encoded, p.shard, p.lane}), append(rejected, unfit...)
+		}
+	}
+	if rejected != nil {
+		return 0, &side.RejectedError{Rows: rejected}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, p := range parts {
+		group.Go(func() error {
+			weight := l.collection.LoadSize.Weight(len(p.Entries))
+			if err := s.Loads[p.shard].Acquire(ctx, weight); err != nil {
+				return err
+			}
+			defer s.Loads[p.shard].Release(weight)
+			if !keep {
+				p.Insertion = l.collection.InsertionOf(p.Entries)
+				defer p.Release()
+			}
+			return l.store(ctx, p)
+		})
+	}
+	err := group.Wait()
+	return int(l.discarded.Load()), documents.AsRejection(err)
+}
+
+type destination struct{ shard, lane int }
+
+// scatter groups the rows by where their transactions go. There is one group even for no rows.
+func (l *loader) scatter(entries []side.Entry) map[destination][]side.Entry {
+	place, groups := l.collection.Place, map[destination][]side.Entry{}
+	for _, entry := range entries {
+		to := destination{shard: place.Shard(entry.Key)}
+		if place.Loose {
+			to.lane = place.Lane(entry.Key)
+		}
+		groups[to] = append(groups[to], entry)
+	}
+	if len(entries) == 0 {
+		groups[destination{shard: placement.Home}] = nil
+	}
+	return groups
+}
+
+type loader struct {
+	side       *Receiver
+	collection *store.Collection
+	open       side.Gate
+	moved      func()
+	discarded  atomic.Int64
+}
+
+// cut returns the rows of each transaction. There is one even for no rows.
+func (l *loader) cut(entries []side.Entry) (parts [][]side.Entry) {
+	most := l.collection.LoadSize.Rows()
+	count := max((len(entries)+most-1)/most, 1)
+	each, first, size, excess := (len(entries)+count-1)/count, 0, 0, 0
+	for i, entry := range entries {
+		bytes, over := l.collection.EstimateBytes(entry.Row), l.collection.Excess(entry.Key, entry.Row)
+		if size, excess = size+bytes, excess+over; i > first && (i-first == each || size > store.LoadBytes || excess > store.RunExcessBytes) {
+			parts, first, size, excess = append(parts, entries[first:i]), i, bytes, over
+		}
+	}
+	return append(parts, entries[first:])
+}
+
+func (l *loader) admit(v *store.View) error {
+	if err := v.StandingBy(l.side.Config.Migration); err != nil {
+		return err
+	}
+	g := v.Gates[l.collection.Table.Name]
+	if order := g.At().Compare(l.open); order > 0 {
+		return side.ErrGateClosed
+	} else if order < 0 || !g.Done {
+		return side.ErrLostData
+	}
+	return nil
+}
+
+// store commits a part, after waiting while a lane is losing its conflicts with loads.
+func (l *loader) store(ctx context.Context, part part) error {
+	err, began := errYield, time.Now()
+	for step := 0; errors.Is(err, errYield); step++ {
+		if err = l.commit(ctx, part, time.Since(began) < store.LongestYield); errors.Is(err, errYield) {
+			if step == 0 { // Lanes that stand still cause no load a conflict.
+				l.collection.LoadSize.Adapt(true)
+			}
+			err = cmp.Or(retry.Sleep(ctx, min(max(time.Since(began)/8, store.FirstYieldStep), store.LongestYieldStep)), err)
+		}
+	}
+	if !errors.Is(err, errHalve) {
+		return err
+	}
+	for half := range slices.Chunk(part.Entries, (len(part.Entries)+1)/2) {
+		smaller := part
+		smaller.Insertion = l.collection.InsertionOf(half)
+		err := l.store(ctx, smaller)
+		if smaller.Release(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// commit runs one transaction, unless replay keeps writing among its rows.
+func (l *loader) commit(ctx context.Context, part part, yield bool) error {
+	var discarded, conflicts int
+	c, guards, rows := l.collection, l.side.Guards, len(part.Entries)
+	err := l.side.Run(ctx, store.Guarded{
+		AtHome: part.shard == placement.Home, Scope: store.Scope{Tables: []*record.Table{c.Table}}, Admit: l.admit, Refused: side.ErrNotPrepared,
+		Work: func(ctx context.Context, v *store.View) error {
+			if rows > 2*c.LoadSize.Rows() || conflicts >= store.ConflictsBeforeHalving && rows > 1 {
+				return errHalve
+			}
+			g := l.guard(part)
+			if yield && !isCalm(c) {
+				if waits, err := guards.LaneWaits(ctx, g); waits || err != nil {
+					return cmp.Or(err, errYield)
+				}
+			}
+			err := store.Held(g.Touch(ctx, v.Stamp))
+			if err != nil {
+				return err
+			}
+			discarded, err = l.write(ctx, part.Insertion, l.suspects(part.Entries, conflicts))
+			if documents.IsDuplicate(err) && conflicts < store.ConflictsBeforeHalving { // the guess may have been wrong
+				err = store.ErrConflict
+			}
+			if c.LoadSize.Adapt(store.Transient(err)); store.Transient(err) {
+				conflicts++
+				c.Calm.Store(0)
+			}
+			return err
+		},
+	})
+	if err != nil {
+		return err
+	}
+	if l.discarded.Add(int64(discarded)); l.moved != nil {
+		l.moved()
+	}
+	return nil
+}
+
+// guard picks a part's guard. With a loose shard key, replay could put a key on
+// one shard while a load puts it on another, and neither would conflict. So
+// such a load takes turns with its keys' lane, of the one stream that a source has.
+func (l *loader) guard(p part) guard.Guard {
+	if l.collection.Place.Loose {
+		return l.side.Guards.Lane(side.Lane{Index: p.lane})
+	}
+	return l.side.Guards.Ticket(p.shard)
+}
+
+func isCalm(c *store.Collection) bool { return c.Calm.Load() >= store.CalmLooks && !c.Place.Loose }
+
+// suspects returns the keys that a transaction should look at, since one duplicate key ends it.
+func (l *loader) suspects(entries []side.Entry, conflicts int) []record.Key {
+	if isCalm(l.collection) && conflicts == 0 {
+		return nil
+	}
+	return keysOf(entries)
+}
+
+func keysOf(entries []side.Entry) []record.Key {
+	keys := make([]record.Key, len(entries))
+	for i, entry := range entries {
+		keys[i] = entry.Key
+	}
+	return keys
+}
+
+// write inserts the rows, but for those of the suspects' keys that do hold something.
+func (l *loader) write(ctx context.Context, part documents.Insertion, suspects []record.Key) (discarded int, err error) {
+	c := l.collection
+	held, err := c.Holdings(ctx, suspects)
+	if err != nil {
+		return 0, err
+	}
+	if len(held) == 0 {
+		c.Calm.Add(1)
+		return 0, c.Insert(ctx, part)
+	}
+	c.Calm.Store(0)
+	var completions documents.Bulk
+	rest := c.InsertionOf(slices.DeleteFunc(slices.Clone(part.Entries), func(entry side.Entry) bool {
+		h, taken := held[string(entry.Key)]
+		if h.Stub != nil {
+			completions.Put(c.Collection, entry.Key, record.Merge(entry.Row, h.Stub))
+		} else if taken {
+			discarded++
+		}
+		return taken
+	}))
+	defer rest.Release()
+	if err := completions.Send(ctx, l.side.Sharded()); err != nil {
+		return 0, err
+	}
+	return discarded, c.Insert(ctx, rest)
+}

@@ -1,0 +1,27 @@
+// Package replay makes a migration's writes to MongoDB: replay's batches, the copy's loads and wipes, and the claims
+// that keep a rule across shards. Each is a transaction under a guard.
+package replay
+
+import (
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tidemark/tidemark/internal/connector/mongo/read"
+	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
+)
+
+// Receiver takes a migration's writes for one database. It may be used from many goroutines.
+type Receiver struct {
+	*store.Store
+	shaper *shape.Shaper
+	reader *read.Reader
+
+	Hollows Hollows
+	// Loads admits the transactions of loads and wipes on each shard, by their rows.
+	Loads map[int]*semaphore.Weighted
+}
+
+// New returns the Receiver of a database.
+func New(db *store.Store, shaper *shape.Shaper, reader *read.Reader) *Receiver {
+	return &Receiver{Store: db, shaper: shaper, reader: reader, Loads: newLoadLimits(db.Config.Placement)}
+}

@@ -1,0 +1,16 @@
+// Package shape gives MongoDB's collections the sharding, indexes and validators that the plan asks for.
+package shape
+
+import (
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
+)
+
+// Shaper changes the collections of one database. It may be used from many goroutines.
+type Shaper struct {
+	*store.Store
+}
+
+// New returns the Shaper of a database.
+func New(db *store.Store) *Shaper {
+	return &Shaper{Store: db}
+}

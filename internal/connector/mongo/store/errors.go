@@ -1,0 +1,24 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/tidemark/tidemark/internal/connector/mongo/call"
+)
+
+// The server's error codes.
+const (
+	CodeUnauthorized      = 13
+	CodeAlreadySharded    = 23
+	CodeNamespaceNotFound = 26
+	CodeIndexNotFound     = 27
+	CodeNamespaceExists   = call.CodeNamespaceExists
+	CodeInvalidOptions    = 72
+	CodeIndexConflict     = 85
+	CodeOtherCollection   = call.CodeOtherCollection
+	CodeUnknownStage      = 40324
+	CodeDuplicateKey      = call.CodeDuplicateKey
+)
+
+// ErrOtherMigration says that the stored state names another migration.
+var ErrOtherMigration = errors.New("the database is in another migration")

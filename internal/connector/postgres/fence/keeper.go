@@ -1,0 +1,20 @@
+// Package fence keeps a closed PostgreSQL closed, its standbys too, and finds what could get around the fence.
+// The fence itself is in the database: see package state.
+package fence
+
+import (
+	"github.com/tidemark/tidemark/internal/connector/postgres/store"
+)
+
+// Keeper keeps the fence of one database. It may be used from many goroutines.
+type Keeper struct {
+	*store.Store
+
+	closing  standbyClosing
+	Reclosed *store.Memo[bool]
+}
+
+// New returns the Keeper of a database.
+func New(db *store.Store) *Keeper {
+	return &Keeper{Store: db, Reclosed: store.NewMemo[bool]()}
+}
