@@ -28,9 +28,10 @@ const (
 	// FirstYieldStep begins the growing steps in which a load waits for a lane, each of which has a query. It outwaits even a batch over hundreds of tables on
 	// a starved server, which any load that went ahead would send back to its start. It does not wait for good: the lane's worker may be dead.
 	FirstYieldStep = 10 * time.Millisecond
-	// LongestYieldStep bounds one step, and LongestYield all of them.
+	// LongestYieldStep bounds one step.
 	LongestYieldStep = 200 * time.Millisecond
-	LongestYield     = RetryLimit / 2
+	// LongestYield bounds the whole wait.
+	LongestYield = RetryLimit / 2
 )
 
 // LoadSize is how many rows a transaction should load. The more it has, the
