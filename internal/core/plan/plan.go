@@ -83,7 +83,7 @@ func (p *Plan) Config(role side.Role) side.Config {
 	}
 	return side.Config{
 		URL: endpoint.URL, AppUsers: endpoint.AppUsers, MovedUsers: movedUsers, Readers: endpoint.Readers, GatewayFence: endpoint.GatewayFence,
-		Migration: p.Migration, Tables: p.Tables, Excluded: p.File.ExcludeTables, PlanRevision: p.sidesRevision(), Placement: p.Placement, Place: place,
+		Migration: p.Migration, Tables: p.Tables, Excluded: p.File.ExcludeTables, Accepted: p.File.AcceptLost, PlanRevision: p.sidesRevision(), Placement: p.Placement, Place: place,
 	}
 }
 
