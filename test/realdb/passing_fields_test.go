@@ -52,9 +52,16 @@ const swapOfOwes = "ALTER TABLE owes RENAME a TO t; ALTER TABLE owes RENAME b TO
 func TestNoFieldPassesWithinAKeyOrByWayOfANewOne(t *testing.T) {
 	m := migrate(t, setup{schema: `
 		CREATE TABLE owes (a int, b int, PRIMARY KEY (a, b)); INSERT INTO owes VALUES (1, 2);
-		CREATE TABLE acct (id int PRIMARY KEY, part int NOT NULL, a int); INSERT INTO acct VALUES (1, 1, 7)`})
+		CREATE TABLE acct (id int PRIMARY KEY, part int NOT NULL, a int); INSERT INTO acct VALUES (1, 1, 7);
+		CREATE TABLE card (id int PRIMARY KEY); INSERT INTO card VALUES (1)`})
 	m.cutover()
 	m.rollback()
+	m.sql("ALTER TABLE card DROP id, ADD id int DEFAULT 5 PRIMARY KEY")
+	m.awaitHalt("card")
+	m.cli.Refused(`the field "_id" would pass to column "id"`, "recopy", "card")
+	m.cli.Must("recopy", "card", "--reuse-fields")
+	m.awaitDocuments(1, "card", bson.M{"_id": 5})
+
 	m.sql(swapOfOwes)
 	m.awaitBlocker(`give the column "a" another name`)
 	m.sql("ALTER TABLE owes RENAME a TO payee")
@@ -62,6 +69,16 @@ func TestNoFieldPassesWithinAKeyOrByWayOfANewOne(t *testing.T) {
 	m.sql("ALTER TABLE owes RENAME b TO payer")
 	m.cli.Must("recopy", "owes")
 	m.awaitDocuments(1, "owes", bson.M{"_id.payer": 1, "_id.payee": 2})
+	m.sql("ALTER TABLE owes DROP payee, ADD payee int DEFAULT 3, ADD PRIMARY KEY (payer, payee)")
+	m.awaitHalt("owes")
+	m.cli.Refused(`give the column "payee" another name`, "recopy", "owes", "--reuse-fields")
+	m.sql("ALTER TABLE owes RENAME payee TO bank")
+	m.cli.Must("recopy", "owes")
+	m.awaitDocuments(1, "owes", bson.M{"_id.bank": 3})
+	m.sql("ALTER TABLE owes RENAME bank TO payee")
+	m.awaitBlocker(`give the column "payee" another name`)
+	m.sql("ALTER TABLE owes RENAME payee TO bank")
+	m.cli.Must("recopy", "owes")
 
 	m.sql("ALTER TABLE acct RENAME a TO b")
 	m.awaitDocuments(1, "acct", bson.M{"b": 7})

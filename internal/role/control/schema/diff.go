@@ -34,8 +34,8 @@ func (s catalog) diff(now schedule.Situation) migration.Revision {
 			r.Halt[old.Name] = &plan.Halt{Cause: plan.TableUnfit, Detail: replacedText}
 		case ambiguousNull(now, old, t) != nil:
 			r.Halt[old.Name] = &plan.Halt{Cause: plan.TableRedefined, Detail: ambiguousNull(now, old, t).Error()}
-		case refusePassing(now, old, t) != nil:
-			r.Halt[old.Name] = &plan.Halt{Cause: plan.TableRedefined, Detail: refusePassing(now, old, t).Error()}
+		case refusePassing(now, old, t, false) != nil:
+			r.Halt[old.Name] = &plan.Halt{Cause: plan.TableRedefined, Detail: refusePassing(now, old, t, false).Error()}
 		default:
 			followed, halt := false, plan.TableRewritten
 			if !s.varied[t.Name] {

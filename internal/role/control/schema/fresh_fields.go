@@ -110,31 +110,53 @@ func inID(codec *mapping.Codec, column int) bool {
 	return strings.HasPrefix(codec.Path(column)+".", "_id.")
 }
 
-// keyMoves returns the parts of _id that go from a column of the key to another name.
-func (k kin) keyMoves() (moves []plan.FieldMove) {
+// idPath returns where a codec's _id has a column, or nothing.
+func idPath(codec *mapping.Codec, column int) string {
+	if column == gone || !inID(codec, column) {
+		return ""
+	}
+	return codec.Path(column)
+}
+
+// keyMoves returns the places in _id that columns leave, each with the number that its column has in the plan.
+func (k kin) keyMoves(planned *record.Table) (moves []plan.FieldMove) {
 	for _, i := range k.old.Key {
-		if place := k.places[i]; place != gone && inID(k.before, i) && inID(k.after, place) && k.before.Path(i) != k.after.Path(place) {
-			moves = append(moves, plan.FieldMove{From: k.before.Path(i), To: k.after.Path(place), Column: k.t.Columns[place].Number})
+		if from, to := idPath(k.before, i), idPath(k.after, k.places[i]); from != to {
+			moves = append(moves, plan.FieldMove{From: from, To: to, Column: planned.Columns[i].Number})
 		}
 	}
 	return moves
 }
 
-// refuseKeySwap fails if a part of _id would pass to another of the key's columns. It has its column's name, and can be given no other.
-func (k kin) refuseKeySwap(now schedule.Situation) error {
-	for _, move := range slices.Concat(now.State.FieldMoves[k.t.Name], k.keyMoves()) {
-		owner := slices.IndexFunc(k.t.Key, func(i int) bool { return k.t.Columns[i].Number == move.Column })
-		taker := slices.IndexFunc(k.t.Key, func(i int) bool { return k.after.Path(i) == move.From })
-		if !move.Early && strings.HasPrefix(move.From, "_id.") && owner != gone && taker != gone && taker != owner {
-			return fmt.Errorf("the field %q would pass to another column of the key, and a backup from when MongoDB was live would serve its old values; give the column %q another name, and run recopy",
-				move.From, k.t.Columns[k.t.Key[taker]].Name)
+// keyTaker returns a column of the key that would get a place in _id which another has had since the target was first live, or gone.
+func (k kin) keyTaker(planned *record.Table, earlier []plan.FieldMove) int {
+	for _, move := range k.renumbering(planned, slices.Concat(earlier, k.keyMoves(planned))) {
+		for _, i := range k.t.Key {
+			arrives := idPath(k.after, i) == move.From && idPath(k.before, slices.Index(k.places, i)) != move.From
+			if arrives && !move.Early && move.Column != k.t.Columns[i].Number {
+				return i
+			}
 		}
+	}
+	return gone
+}
+
+// refuseKeyTaker fails if there is such a column. A part of _id has its column's name, so another name mends it.
+// The whole of _id has no other name, and passes only once the operator says that those backups are gone.
+func (k kin) refuseKeyTaker(planned *record.Table, earlier []plan.FieldMove, noBackups bool) error {
+	const harm = "the field %q would pass to column %q, and a backup from when MongoDB was live would serve another column's values under it; "
+	switch i := k.keyTaker(planned, earlier); {
+	case i == gone:
+	case len(k.t.Key) > 1:
+		return fmt.Errorf(harm+"give the column %[2]q another name, and run recopy", k.after.Path(i), k.t.Columns[i].Name)
+	case !noBackups:
+		return fmt.Errorf(harm+"give the table its old key again and run recopy, or destroy those backups and run recopy with --reuse-fields", k.after.Path(i), k.t.Columns[i].Name)
 	}
 	return nil
 }
 
 // refusePassing fails if a field would pass to another column. What a live target still holds is for refuseReuse, giveWay and carryChildren.
-func refusePassing(now schedule.Situation, old, t *record.Table) error {
+func refusePassing(now schedule.Situation, old, t *record.Table, noBackups bool) error {
 	if !hasBeenLive(now) {
 		return nil
 	}
@@ -153,7 +175,7 @@ func refusePassing(now schedule.Situation, old, t *record.Table) error {
 		return fmt.Errorf("the fields %q would pass to other columns, and a backup from when MongoDB was live would serve their old values; choose fresh ones for the application to use, by giving recopy %s",
 			fields, strings.Join(flags, " "))
 	} else if now.State.Live == side.Source {
-		return family[0].refuseKeySwap(now)
+		return family[0].refuseKeyTaker(old, now.State.FieldMoves[t.Name], noBackups)
 	}
 	return nil
 }

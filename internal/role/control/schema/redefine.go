@@ -17,7 +17,7 @@ import (
 // definitionToRecopy returns the definition under which a table is brought over again, or nil if that is the plan's.
 func (s catalog) definitionToRecopy(ctx context.Context, now schedule.Situation, old *record.Table, request api.RecopyRequest) (t *record.Table, err error) {
 	if t = s.tables[old.Name]; t != nil {
-		err = refusePassing(now, old, t)
+		err = refusePassing(now, old, t, request.ReuseFields)
 	}
 	if err == nil && now.State.Live == side.Target {
 		t, err = s.liveDefinition(ctx, now, old, request)

@@ -51,10 +51,10 @@ func fieldMoves(now schedule.Situation, r migration.Revision) map[string][]plan.
 			if root.old != old || !root.keepsKeys() { // no edits lead from the old documents to the new ones
 				all[name] = root.renumbering(old, beyondEdits(slices.DeleteFunc(slices.Clone(all[name]), func(m plan.FieldMove) bool { return m.Early })))
 				if note(name, plan.FieldMove{Change: "it was made again or got another key"}); hasBeenLive(now) {
-					note(name, root.renumbering(old, beyondEdits(succession{old, t, root.places}.moves(root.before, root.after)))...)
+					note(name, root.renumbering(old, beyondEdits(append(succession{old, t, root.places}.moves(root.before, root.after), root.keyMoves(old)...)))...)
 				}
 			} else {
-				note(name, slices.Concat(root.moves(root.before, root.after), beyondEdits(root.keyMoves()), root.changesOfValues())...)
+				note(name, slices.Concat(root.moves(root.before, root.after), beyondEdits(root.keyMoves(old)), root.changesOfValues())...)
 			}
 			for _, child := range family[1:] {
 				moves := beyondEdits(child.moves(child.before, child.after))
