@@ -251,3 +251,23 @@ func TestRightsOnTheSourceBoundTheGatewaysWritesOfEmbeddedRows(t *testing.T) {
 	m.expectReply(forbidden, `{"op": "get", "table": "taxes", "key": [1, 1, 7]}`)
 	m.expectReply(fromTarget, `{"op": "get", "table": "lines", "key": [1, 1]}`, gatewayOp("update", "payer", 1, `"name": "Bo"`))
 }
+
+func TestDroppedColumnOfAnOrderKeepsTheWayBack(t *testing.T) {
+	m := migrate(t, setup{
+		schema: orderSchema + "ALTER TABLE lines ADD pos int, ADD memo text DEFAULT 'old'; UPDATE lines SET pos = -n",
+		file:   strings.Replace(orderFile, "{in: orders}}", "{in: orders, order_by: [pos]}, columns: {memo: {field: more.memo}}}", 1),
+	})
+	m.cutover()
+	m.cli.Must("pause") // so that the way back meets this after the change
+	m.set("orders", 1, bson.M{"lines.0.qty": 5})
+	m.sql("ALTER TABLE lines DROP pos, DROP memo")
+	m.cli.Must("resume")
+	m.awaitSchema()
+	m.awaitReply(`"qty":6`, `{"op": "add", "table": "lines", "key": [1, 2], "values": {"qty": 1}}`)
+	m.wantDocuments(1, "orders", bson.M{"lines.0.qty": 6, "lines.0.pos": -2, "lines.0.more.memo": "old"})
+	m.cli.Must("verify", "--full")
+	m.rollback()
+	m.wantRows("SELECT n, qty FROM lines WHERE ord = 1 ORDER BY n", "(1,1) (2,6)")
+	m.awaitDocuments(200, "orders", bson.M{"lines.0.n": 1, "lines.pos": absent, "lines.more": absent})
+	m.cutover()
+}

@@ -79,7 +79,7 @@ type field struct {
 
 // NewCodec returns the codec of a table that Apply has mapped without problems.
 func NewCodec(t *record.Table) *Codec {
-	c := &Codec{table: t, root: &field{retired: slices.Concat(t.Retired, t.Ignored)}, columns: make([]column, len(t.Columns))}
+	c := &Codec{table: t, root: &field{retired: slices.Clone(t.Ignored)}, columns: make([]column, len(t.Columns))}
 	for i := range t.Columns {
 		c.columns[i] = newColumn(t.Columns[i], slices.Contains(t.Key, i))
 	}
@@ -110,6 +110,7 @@ func NewCodec(t *record.Table) *Codec {
 			col.exact = c.leaf(c.root, defaultField(col.Name)+exactSuffix, holdsExact, i)
 		}
 	}
+	c.passOverRetired()
 	if t.Claimed {
 		c.planClaims()
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/tidemark/tidemark/internal/core/record"
 )
@@ -32,13 +31,15 @@ func (r Rules) Follow(planned, described []*record.Table) Rules {
 	return followed
 }
 
-// followOrder gives order_by the names that its columns have now.
+// followOrder gives order_by the names that its columns have now, and leaves out those that have been dropped.
 func followOrder(rule EmbedRule, planned *record.Embedding, t *record.Table) *EmbedRule {
 	rule.OrderBy = nil
 	for _, column := range planned.OrderBy {
 		was := planned.Table.Columns[column]
 		if i := slices.IndexFunc(t.Columns, func(c record.Column) bool { return c.Number == was.Number }); i >= 0 && was.Number != 0 && numberedAlike(planned.Table, t) {
 			was = t.Columns[i]
+		} else if numberedAlike(planned.Table, t) && was.Number != 0 && t.ColumnIndex(was.Name) < 0 {
+			continue
 		}
 		rule.OrderBy = append(rule.OrderBy, was.Name)
 	}
@@ -53,8 +54,8 @@ func numberedAlike(old, t *record.Table) bool {
 func followColumns(rules map[string]ColumnRule, old, t *record.Table) map[string]ColumnRule {
 	followed := map[string]ColumnRule{}
 	for name, rule := range rules {
-		// A new column under an excluded one's name is excluded too.
-		if t.ColumnIndex(name) >= 0 && rule.Exclude {
+		// A new column under an excluded one's name is excluded too. One that was dropped by mistake finds its values again.
+		if t.ColumnIndex(name) >= 0 && (rule.Exclude || old.ColumnIndex(name) < 0 && slices.Contains(old.Retired, rule.Field)) {
 			followed[name] = rule
 		}
 	}
@@ -68,7 +69,7 @@ func followColumns(rules map[string]ColumnRule, old, t *record.Table) map[string
 			i := slices.IndexFunc(t.Columns, func(c record.Column) bool { return c.Number == was.Number })
 			if i >= 0 {
 				name = t.Columns[i].Name
-			} else if t.ColumnIndex(name) < 0 && !strings.Contains(rule.Field, ".") { // a nested field cannot be removed alone
+			} else if t.ColumnIndex(name) < 0 {
 				continue
 			}
 		}

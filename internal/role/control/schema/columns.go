@@ -243,6 +243,12 @@ func (s succession) moves(before, after *mapping.Codec) (moves []plan.FieldMove)
 			}
 		}
 	}
+	for _, move := range moves { // a sub-document goes with its last column
+		emptied := plan.FieldMove{From: after.Vacated(move.From), Column: gone}
+		if move.To == "" && emptied.From != move.From && !slices.Contains(moves, emptied) {
+			moves = append(moves, emptied)
+		}
+	}
 	return moves
 }
 

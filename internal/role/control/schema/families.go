@@ -29,7 +29,8 @@ func (s succession) eachChild(by func(old, t *record.Table) succession, visit fu
 
 // keepsElements reports whether the columns that a child still has read as they did, and the catalog says what its old rows have in the new ones.
 func (s succession) keepsElements(was, now *record.Embedding) bool {
-	if !s.keepsKeys() || !slices.Equal(s.moved(was.Link), now.Link) || !slices.Equal(s.moved(was.OrderBy), now.OrderBy) {
+	order := slices.DeleteFunc(s.moved(was.OrderBy), func(place int) bool { return place == gone })
+	if !s.keepsKeys() || !slices.Equal(s.moved(was.Link), now.Link) || !slices.Equal(order, now.OrderBy) {
 		return false
 	}
 	kept := len(s.added()) == 0 || !s.tableRewritten()

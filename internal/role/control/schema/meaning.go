@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/placement"
@@ -88,9 +87,6 @@ func carryOver(now schedule.Situation, old, described *record.Table) (liveDefini
 	s.keepDefaults(false)
 	s.giveWay()
 	s.keepFields()
-	if i := slices.IndexFunc(t.Retired, func(path string) bool { return strings.Contains(path, ".") }); i >= 0 {
-		return d, fmt.Errorf("no column would read the documents' nested field %q", t.Retired[i])
-	}
 	aligned := s.aligned(*pin)
 	mapping.KeepClaims(aligned, t)
 	keepToLiveTarget(now, aligned, t)

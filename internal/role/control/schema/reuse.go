@@ -23,12 +23,20 @@ func reusedFields(old, t *record.Table) (fields []string) {
 // ownersOfFields has, for each field of old's documents, the place in t of the column whose values it holds, or gone.
 func ownersOfFields(before *mapping.Codec, old, t *record.Table) map[string]int {
 	owners := map[string]int{}
+	note := func(field string, owner int) {
+		owners[field] = owner
+		for at, char := range field { // a sub-document is no column's
+			if char == '.' {
+				owners[field[:at]] = gone
+			}
+		}
+	}
 	for _, field := range old.Retired {
-		owners[field] = gone
+		note(field, gone)
 	}
 	for i, c := range old.Columns {
 		for _, field := range before.Fields(i) {
-			owners[field] = placeOf(c, t)
+			note(field, placeOf(c, t))
 		}
 	}
 	return owners
