@@ -69,7 +69,7 @@ func TestNoFieldPassesWithinAKeyOrByWayOfANewOne(t *testing.T) {
 	m.sql("ALTER TABLE owes RENAME b TO payer")
 	m.cli.Must("recopy", "owes")
 	m.awaitDocuments(1, "owes", bson.M{"_id.payer": 1, "_id.payee": 2})
-	m.sql("ALTER TABLE owes DROP payee, ADD payee int DEFAULT 3, ADD PRIMARY KEY (payer, payee)")
+	m.sql("ALTER TABLE owes DROP payee, ADD payee int NOT NULL DEFAULT 3; ALTER TABLE owes ADD PRIMARY KEY (payer, payee)")
 	m.awaitHalt("owes")
 	m.cli.Refused(`give the column "payee" another name`, "recopy", "owes", "--reuse-fields")
 	m.sql("ALTER TABLE owes RENAME payee TO bank")
