@@ -22,11 +22,16 @@ It is kept on the plan's column. The file's rules go by a column's first name, a
 | Way | What ends it |
 |---|---|
 | Within an embedded table | The rule goes over the whole family, and a child's moves are kept under its own name |
-| Between the columns of a key, within `_id` | The table halts until the column has another name. A new column may still take a dropped one's place in the key, since that is how a key is widened, and `_id` has no other field to give it |
+| Between the columns of a key, within `_id` | The table halts until the column has another name |
 | A table got another key between the rename and the reuse, which erased its moves | They are kept, as changes that no edit makes again |
 | An earlier release made the move, and left no mark | The mark is now on the moves from before the target was live. One with none counts as later, unless the migration has not switched yet |
 
 The first two were not on record at all. So after a restore to before such a swap, `recopy --accept-loss` wrote the swapped values to the source with no question. It now asks for `--as-stored`.
+
+**A dropped column's place in `_id`** was at first left to its successor, since that is how a key is often widened. A test then dropped `id` after a rollback and added another, and `recopy` went ahead.
+Each place that a column leaves in `_id` is now on record. A part of `_id` passes to no other column, and the way on is another name.
+The whole of `_id` has no other name. Wrapping a sole column in a sub-document was considered, but the shard key, the lookups and the drivers all take it to be `_id` itself.
+So that case is refused until `--reuse-fields` says that the backups are gone. A place that the plan has given already is not judged again, or the table would halt at the next look.
 
 **What is left.** A shard that is restored alone mixes ages as it would with no Tidemark, and is among the limits. The routers' roles open it even if its backup is from before the first cutover.
 

@@ -21,7 +21,7 @@ if the live side has lost data, until that loss is accepted by name. Rows that a
 known to differ are first kept, for tidemark kept to print.`, func(ctx context.Context, s cli.Session) error {
 		return cli.Command(ctx, s, api.Recopy, request, "The copy has started again. Follow it with: tidemark status --watch")
 	})
-	command.Flags().BoolVar(&request.ReuseFields, "reuse-fields", false, "give a column that was dropped by mistake its values back, or take a restored target's fields as they have been mended")
+	command.Flags().BoolVar(&request.ReuseFields, "reuse-fields", false, "give a column that was dropped by mistake its values back, give _id to another column, or take a restored target's fields as they have been mended")
 	command.Flags().BoolVar(&request.AsStored, "as-stored", false, "take a live target's values as they are stored, whatever a change of type made of them on the source")
 	command.Flags().StringArrayVar(&request.AcceptLoss, "accept-loss", nil, "overwrite what may be the only copy of a table, or of the live side, that has this `name`; may be repeated")
 	command.Flags().StringArrayVar(&request.Excluded.Keep, "keep-excluded", nil, "if the live target has lost log, leave this `table`'s excluded columns as they are; may be repeated")
