@@ -85,7 +85,7 @@ func (l *lookup) step(ctx context.Context, s *Side, entries []side.Entry) error 
 		return errors.New("a shard answered a lookup with nothing")
 	}
 	l.high = side.EndOf(reply.Index)
-	rows := newRowReader(len(reply.Documents))
+	rows, asked := newRowReader(len(reply.Documents)), l.pending
 	for rest := record.Pack(reply.Documents); len(rest) > 0 && len(l.pending) > 0; l.pending = l.pending[1:] {
 		var document []byte
 		if document, rest, err = rest.Next(); err != nil {
@@ -96,6 +96,11 @@ func (l *lookup) step(ctx context.Context, s *Side, entries []side.Entry) error 
 			if err := q.room.Take(len(entries[q.entry].Row)); err != nil {
 				return err
 			}
+		}
+	}
+	for _, place := range reply.Vanished {
+		if int(place) < len(asked) && !l.keysOnly {
+			entries[asked[place].entry].Vanished = true
 		}
 	}
 	return nil

@@ -54,6 +54,11 @@ func (s *Side) Scan(ctx context.Context, request side.ScanRequest) (side.Chunk, 
 	t, chunk := s.table(request.Table), side.Chunk{High: side.Positions{}}
 	rest, err := s.scan(ctx, t.collection, e, request.MaxBytes, request.KeysOnly, func(shard int, reply *pb.ScanReply) error {
 		chunk.High[shard] = side.EndOf(reply.Index)
+		for _, key := range reply.Vanished {
+			if request.SkipDamaged {
+				chunk.Vanished = append(chunk.Vanished, key)
+			}
+		}
 		rows := new(rowReader)
 		if !request.KeysOnly {
 			rows = newRowReader(len(reply.Entries))

@@ -1,6 +1,7 @@
 package docstore
 
 import (
+	"bytes"
 	"errors"
 	"strings"
 	"testing"
@@ -10,7 +11,6 @@ import (
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/docstore/fields"
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func startAlone(t *testing.T) *fixture {
@@ -88,22 +88,51 @@ func TestDamageThatNoPeerContradictsIsNotServed(t *testing.T) {
 		damage wire.Item
 	}{
 		"lost by a lone replica": {startAlone, wire.Item{Kind: wire.Delete}},
+		"lost by all three":      {startWithTwoTables, wire.Item{Kind: wire.Delete}},
 		"changed on all three":   {startWithTwoTables, oneMore()},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := given.start(t)
-			key, _ := f.damageAccount(0, wire.Item{Kind: wire.Get})
+			key, row := f.damageAccount(0, wire.Item{Kind: wire.Get})
 			for node := range f.ScrubNodes() {
 				f.corrupt(node, key, given.damage)
 			}
-			verdict := f.refusesAsDamaged(record.Op{Kind: record.Get, Table: f.tables[0], Key: key})
-			if f.ScrubNodes() == 1 {
-				knownbug.Expect(t, "silent damage that no peer contradicts", "is served", verdict)
-			} else {
-				f.must(verdict)
+			get, lost := record.Op{Kind: record.Get, Table: f.tables[0], Key: key}, given.damage.Kind == wire.Delete
+			ops := []record.Op{get, {Kind: record.Insert, Table: get.Table, Key: key, Row: row}, {Kind: record.Update, Table: get.Table, Key: key, Row: row}}
+			if lost {
+				ops = append(ops, record.Op{Kind: record.Delete, Table: get.Table, Key: key})
+			}
+			for range 2 { // before the scrub, and after it
+				for _, op := range ops {
+					f.must(f.refusesAsDamaged(op))
+				}
+				if scanned, found := f.vanished(key); scanned != lost || found != lost {
+					t.Fatalf("a scan tells of the loss: %t, and a lookup: %t", scanned, found)
+				}
+				for node := range f.ScrubNodes() {
+					f.mendAll(node)
+				}
+			}
+			f.must(f.Vouch(f.ctx, 0))
+			if scanned, found := f.vanished(key); scanned || found || (f.answerTo(get).Rows[0] == nil) != lost || f.mendAll(0) != nil {
+				t.Fatal("the accepted key is not as it was left")
 			}
 		})
 	}
+}
+
+// vanished reports whether a copy's scan and a lookup say that a key of the first table has lost its document.
+func (f *fixture) vanished(key record.Key) (scanned, found bool) {
+	f.eventually(func() error {
+		chunk, err := f.Scan(f.ctx, side.ScanRequest{Table: f.tables[0], MaxBytes: 1 << 20, SkipDamaged: true})
+		if err != nil {
+			return err
+		}
+		entries, _, err := f.Lookup(f.ctx, side.LookupRequest{Table: f.tables[0], Keys: []record.Key{key}})
+		scanned, found = len(chunk.Vanished) == 1 && bytes.Equal(chunk.Vanished[0], key), err == nil && entries[0].Vanished
+		return err
+	})
+	return scanned, found
 }
 
 // A mend by an earlier release could leave a replica so: wrong, with sums that agree with its documents.

@@ -2744,8 +2744,10 @@ type ScanReply struct {
 	// A record.Pack of keys, each followed by its document or nil.
 	Entries []byte `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
 	// The first key left out, or empty if none was.
-	Next          []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
-	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Next  []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// The keys before it whose documents damage has removed.
+	Vanished      [][]byte `protobuf:"bytes,4,rep,name=vanished,proto3" json:"vanished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2799,6 +2801,13 @@ func (x *ScanReply) GetIndex() uint64 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *ScanReply) GetVanished() [][]byte {
+	if x != nil {
+		return x.Vanished
+	}
+	return nil
 }
 
 type SplitRequest struct {
@@ -2954,8 +2963,10 @@ type LookupReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A record.Pack with nil for no document, nothing for one that is as expected
 	// or was not asked for, or else the document. It may stop short of the last key.
-	Documents     []byte `protobuf:"bytes,1,opt,name=documents,proto3" json:"documents,omitempty"`
-	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Documents []byte `protobuf:"bytes,1,opt,name=documents,proto3" json:"documents,omitempty"`
+	Index     uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The places among them of the documents that damage has removed.
+	Vanished      []uint32 `protobuf:"varint,3,rep,packed,name=vanished,proto3" json:"vanished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3002,6 +3013,13 @@ func (x *LookupReply) GetIndex() uint64 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *LookupReply) GetVanished() []uint32 {
+	if x != nil {
+		return x.Vanished
+	}
+	return nil
 }
 
 type ChangesRequest struct {
@@ -4053,11 +4071,12 @@ const file_docstore_proto_rawDesc = "" +
 	"\tmax_bytes\x18\x02 \x01(\x03R\bmaxBytes\x12\x1b\n" +
 	"\tkeys_only\x18\x03 \x01(\bR\bkeysOnly\x12\x18\n" +
 	"\adigests\x18\x04 \x01(\bR\adigests\x12\x18\n" +
-	"\aabridge\x18\x05 \x03(\tR\aabridge\"O\n" +
+	"\aabridge\x18\x05 \x03(\tR\aabridge\"k\n" +
 	"\tScanReply\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\fR\aentries\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"T\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
+	"\bvanished\x18\x04 \x03(\fR\bvanished\"T\n" +
 	"\fSplitRequest\x12.\n" +
 	"\x04span\x18\x01 \x01(\v2\x1a.tidemark.docstore.v1.SpanR\x04span\x12\x14\n" +
 	"\x05parts\x18\x02 \x01(\rR\x05parts\"$\n" +
@@ -4066,10 +4085,11 @@ const file_docstore_proto_rawDesc = "" +
 	"\x06bounds\x18\x01 \x03(\fR\x06bounds\"N\n" +
 	"\rLookupRequest\x12\x1b\n" +
 	"\tkeys_only\x18\x03 \x01(\bR\bkeysOnly\x12\x14\n" +
-	"\x05items\x18\x04 \x01(\fR\x05itemsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"A\n" +
+	"\x05items\x18\x04 \x01(\fR\x05itemsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"]\n" +
 	"\vLookupReply\x12\x1c\n" +
 	"\tdocuments\x18\x01 \x01(\fR\tdocuments\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc3\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
+	"\bvanished\x18\x03 \x03(\rR\bvanished\"\xc3\x01\n" +
 	"\x0eChangesRequest\x12\x1c\n" +
 	"\tmigration\x18\x01 \x01(\tR\tmigration\x124\n" +
 	"\x05after\x18\x02 \x01(\v2\x1e.tidemark.docstore.v1.PositionR\x05after\x12\x12\n" +

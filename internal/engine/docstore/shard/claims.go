@@ -14,8 +14,8 @@ import (
 // keptDigests is twice as many commands as a leader can have under way.
 const keptDigests = 16 << 10
 
-// doubts is what an executor has relied on and cannot vouch for. Nothing on one
-// replica tells a document that it has lost from one that never was.
+// doubts is what an executor has relied on and cannot vouch for. One replica
+// cannot tell a document that it has lost, with its entry in the roll, from one that never was.
 type doubts struct {
 	raised bool
 	// absent has a Get for each of them that a peer's later state can settle. inOrder says that there are others.
@@ -28,7 +28,7 @@ func (e *executor) noteDoubt(op wire.Item, s *slot, ops int) {
 	if absent := !s.existed && s.document == nil; op.Kind == wire.Put || !absent && !s.damaged {
 		return
 	}
-	if e.doubts.raised = true; s.damaged || ops > 1 || writes(op) {
+	if e.doubts.raised = true; s.damaged || s.vanished || ops > 1 || writes(op) {
 		e.doubts.inOrder = true
 	} else {
 		e.doubts.absent = e.doubts.absent.Append(op)
@@ -92,7 +92,7 @@ func (r *recentDigests) at(index uint64) (digest uint64, known bool) {
 func (s *Shard) Judge(claim *pb.Claim) (*pb.Verdict, error) {
 	switch kind := claim.Kind.(type) {
 	case *pb.Claim_Absent:
-		return s.judgeKeys(kind.Absent, func(s *slot) bool { return s.existed })
+		return s.judgeKeys(kind.Absent, func(s *slot) bool { return s.existed || s.vanished })
 	case *pb.Claim_Sound:
 		return s.judgeKeys(kind.Sound, func(s *slot) bool { return !s.existed || s.damaged })
 	}

@@ -14,6 +14,12 @@
 // lies is each replica's own business: it changes no answer, checksum or
 // snapshot, and Reclaim moves documents from pages to Pebble without a command.
 //
+// # The roll
+//
+// Nothing is left of a key that Pebble has silently lost. So each key of a document in Pebble has a twin in the roll, which
+// the same batch writes, and the index of pages is stored twice. A key with no value is looked up in the roll. If that
+// disagrees, the document has vanished, and is refused as a damaged one is. Either copy of the index serves a page.
+//
 // # Intents
 //
 // A transaction that spans shards leaves intents on them, as
@@ -37,12 +43,14 @@
 // NAME is a collection's name and a zero byte. Numbers are big-endian.
 //
 //	c commit u64, last index u32   log bytes so far u64, first index u32, wire.Items; no items is a fence record
-//	d NAME key                     checksum u64 of key and document, BSON document; or nothing, which hides a page's document
+//	d NAME key                     checksum u64 of key and document, BSON document; or nothing, which hides a page's document; or only a brand u64, if it has vanished
 //	i                              the migration, its fence, the ended migrations, their plans' revisions and the log's epochs, as JSON
 //	j start u64                    name u64 of an epoch that is no longer among the latest
 //	k NAME                         docstorepb.Collection
 //	m NAME key                     nothing for a marker, or a stub: a patch for fields.Set
 //	p NAME last key                a page: file u64, offset u64, bytes u32, documents u32, xxh3 u64, first key
+//	q NAME last key                the same again
+//	r NAME key                     the roll: 1 if the key has a value in d, or nothing if it hides a page's document
 //	s NAME                         tally
 //	t wire.TxnID                   docstorepb.Intent
 //	u stream u32, lane u32         docstorepb.Cursor

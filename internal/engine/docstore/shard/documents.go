@@ -16,6 +16,9 @@ type found struct {
 	// paged says that the document is in a page, whose own checksum has vouched for it.
 	paged bool
 	sum   uint64
+	// vanished says that the key should have a document, and has none. It has a brand once the migration has been told.
+	vanished bool
+	brand    uint64
 }
 
 // foundIn takes a value of the document space apart. An empty one hides a page's document.
@@ -25,6 +28,8 @@ func foundIn(value []byte) found {
 		return found{}
 	case len(value) < checksumBytes:
 		return found{document: []byte{}}
+	case len(value) == checksumBytes:
+		return found{vanished: true, brand: binary.BigEndian.Uint64(value)}
 	}
 	return found{document: value[checksumBytes:], sum: binary.BigEndian.Uint64(value)}
 }
@@ -39,8 +44,11 @@ func (f found) check(storedKey []byte) (sum uint64, sound bool) {
 	return f.sum, f.sum == actual
 }
 
-// appendValue appends the value that the document has, or would have, in Pebble.
+// appendValue appends the value that the key has, or would have, in Pebble.
 func (f found) appendValue(dst, storedKey []byte) []byte {
+	if f.vanished {
+		return binary.BigEndian.AppendUint64(dst, f.brand)
+	}
 	sum, _ := f.check(storedKey)
 	return append(binary.BigEndian.AppendUint64(dst, sum), f.document...)
 }
@@ -49,6 +57,9 @@ func (f found) appendValue(dst, storedKey []byte) []byte {
 type finder struct {
 	written *lsm.Finder
 	loaded  pageFinder
+	// roll is opened by the first key that has no value in Pebble.
+	roll    *pebble.Iterator
+	rollKey []byte
 }
 
 func newFinder(from source) *finder {
@@ -57,19 +68,49 @@ func newFinder(from source) *finder {
 
 // find returns what a key holds, which lasts until the finder is used again.
 func (f *finder) find(storedKey []byte) (found, error) {
-	value, written, err := f.written.Find(storedKey)
+	held, written, err := f.findWritten(storedKey)
 	if written || err != nil {
-		return foundIn(value), err
+		return held, err
 	}
 	document, err := f.loaded.find(storedKey)
 	return found{document: document, paged: document != nil}, err
 }
 
-func (f *finder) close() error { return errors.Join(f.written.Close(), f.loaded.close()) }
+// findWritten is find, unless the key's page has the say.
+func (f *finder) findWritten(storedKey []byte) (_ found, written bool, _ error) {
+	value, written, err := f.written.Find(storedKey)
+	if len(value) > 0 || err != nil {
+		return foundIn(value), true, err
+	}
+	if f.roll == nil {
+		if f.roll, err = rollSpace.all().iterate(f.loaded.from); err != nil {
+			return found{}, false, err
+		}
+	}
+	var entry []byte
+	if f.rollKey = append(append(f.rollKey[:0], byte(rollSpace)), storedKey[1:]...); f.roll.SeekPrefixGE(f.rollKey) {
+		entry = rollEntryAt(f.roll)
+	}
+	held, written := rollCall(written, entry)
+	return held, written, f.roll.Error()
+}
+
+func (f *finder) close() error {
+	err := errors.Join(f.written.Close(), f.loaded.close())
+	if f.roll != nil {
+		err = errors.Join(err, f.roll.Close())
+	}
+	return err
+}
 
 // documents visits the documents between two stored keys, as walk does keys.
 // Unless withContent is set, it leaves the content out.
 func (b bounds) documents(from source, withContent bool, visit func(storedKey []byte, f found) bool) (stoppedAt []byte, err error) {
+	return b.holdings(from, withContent, func(storedKey []byte, f found) bool { return f.vanished || visit(storedKey, f) })
+}
+
+// holdings is documents, which also visits the keys of those that have vanished.
+func (b bounds) holdings(from source, withContent bool, visit func(storedKey []byte, f found) bool) (stoppedAt []byte, err error) {
 	if bytes.Compare(b.lower, b.upper) >= 0 {
 		return nil, nil
 	}
@@ -77,55 +118,59 @@ func (b bounds) documents(from source, withContent bool, visit func(storedKey []
 	if err != nil {
 		return nil, err
 	}
-	written, err := b.iterate(from)
+	written, err := b.iterateTwins(from, rollSpace)
 	if err != nil {
 		return nil, errors.Join(err, loaded.close())
 	}
 	stoppedAt, err = merge(written, loaded, withContent, visit)
-	return stoppedAt, errors.Join(err, written.Close(), loaded.close())
+	return stoppedAt, errors.Join(err, written.close(), loaded.close())
 }
 
 // merge visits what has been written since a load in place of what was loaded.
-func merge(written *pebble.Iterator, loaded *pageCursor, withContent bool, visit func([]byte, found) bool) (stoppedAt []byte, err error) {
-	for moreWritten, moreLoaded := written.First(), loaded.next(); (moreWritten || moreLoaded) && loaded.err == nil; {
+func merge(written *twinIterator, loaded *pageCursor, withContent bool, visit func([]byte, found) bool) (stoppedAt []byte, err error) {
+	for moreLoaded := loaded.next(); (written.valid() || moreLoaded) && loaded.err == nil; {
 		order := -1
-		if !moreWritten {
+		if !written.valid() {
 			order = 1
 		} else if moreLoaded {
-			order = bytes.Compare(written.Key(), loaded.key)
+			order = bytes.Compare(written.at().Key()[1:], loaded.key[1:])
 		}
-		if order > 0 {
-			if !visit(loaded.key, found{document: loaded.document, paged: true}) {
-				return bytes.Clone(loaded.key), nil
+		key, f, held := loaded.key, found{document: loaded.document, paged: true}, true
+		if order <= 0 {
+			if key, f, held, err = writtenAt(written, withContent); err != nil {
+				return nil, err
 			}
-		} else if value := written.LazyValue(); value.Len() > 0 {
-			var f found
-			if withContent {
-				content, err := written.ValueAndErr()
-				if err != nil {
-					return nil, err
-				}
-				f = foundIn(content)
-			}
-			if !visit(written.Key(), f) {
-				return bytes.Clone(written.Key()), nil
-			}
+		}
+		if held && !visit(key, f) {
+			return bytes.Clone(key), nil
 		}
 		if order >= 0 {
 			moreLoaded = loaded.next()
 		}
 		if order <= 0 {
-			moreWritten = written.NextPrefix() // Next would pass each old version of a hot key
+			written.next()
 		}
 	}
 	return nil, nil
 }
 
-// removeDocument removes a document, and leaves the tally to the caller.
-func (u *update) removeDocument(s *slot) {
-	if s.paged {
-		u.set(s.storedKey, nil)
-	} else {
-		u.note(u.batch.Delete(s.storedKey, nil))
+// writtenAt returns the key that a pass over the documents and the roll is at. Unless held is set, that only hides a page's document.
+func writtenAt(written *twinIterator, withContent bool) (storedKey []byte, f found, held bool, err error) {
+	if !written.inFirst {
+		return documentSpace.of(written.second.Key()), found{vanished: true}, true, nil
 	}
+	switch value := written.first.LazyValue(); {
+	case value.Len() == 0:
+		var entry []byte
+		if written.inSecond {
+			entry = rollEntryAt(written.second)
+		}
+		f, _ = rollCall(true, entry)
+		return written.first.Key(), f, f.vanished, nil
+	case withContent || value.Len() == checksumBytes:
+		var content []byte
+		content, err = written.first.ValueAndErr()
+		f = foundIn(content)
+	}
+	return written.first.Key(), f, true, err
 }

@@ -65,7 +65,8 @@ func (e *executor) prepare(execute *pb.Execute, locks map[string]lock) {
 	}
 	for _, item := range execute.GetDamaged() {
 		if int(item) < len(e.slotOf) {
-			e.slotOf[item].refused = true
+			s := e.slotOf[item]
+			s.refused, s.refusedDelete = true, s.refusedDelete || e.items[item].Kind == wire.Delete
 		}
 	}
 }
@@ -146,7 +147,7 @@ func (e *executor) try(ops []wire.Item, slots []*slot) error {
 			e.metLoss = true
 			return loss.ErrUnreadable
 		}
-		if (s.refused || s.damaged && e.place.Peers == 0) && !s.written && readsDocument(op) {
+		if !s.written && (s.refused && readsDocument(op) || s.refusedDelete && op.Kind == wire.Delete || e.place.Peers == 0 && s.refuses(op)) {
 			return loss.ErrDamagedRow
 		}
 		e.noteDoubt(op, s, len(ops))

@@ -22,7 +22,7 @@ type foresight struct {
 	commits, upheavals uint64
 }
 
-// Foresee reads the keys of transactions that are about to be logged, and names in them the items whose documents are damaged.
+// Foresee reads the keys of transactions that are about to be logged, and names in them the items whose documents are damaged or have vanished.
 // It returns a Get for each. The caller must call forget once they have been applied, or will not be.
 func (s *Shard) Foresee(execute *pb.Execute) (damaged wire.Items, forget func()) {
 	f, hash := &foresight{items: execute.Items, upheavals: s.upheavals.Load()}, xxh3.Hash(execute.Items)
@@ -35,7 +35,7 @@ func (s *Shard) Foresee(execute *pb.Execute) (damaged wire.Items, forget func())
 		return nil, func() {}
 	}
 	for i, item := range f.workspace.items {
-		if f.workspace.slotOf[i].damaged && readsDocument(item) {
+		if f.workspace.slotOf[i].refuses(item) {
 			execute.Damaged = append(execute.Damaged, uint32(i))
 			damaged = damaged.Append(wire.Item{Kind: wire.Get, Collection: item.Collection, Key: item.Key})
 		}

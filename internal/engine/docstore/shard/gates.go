@@ -28,7 +28,7 @@ func (u *update) moveGates(move *pb.MoveGates) error {
 				u.shard.wiped.Raise()
 			}
 			*t = tally{}
-			for _, wiped := range []space{documentSpace, pageSpace, markSpace, damageSpace} {
+			for _, wiped := range []space{documentSpace, pageSpace, sparePageSpace, rollSpace, markSpace, damageSpace} {
 				u.clear(wiped.whole(name))
 			}
 		case t.Gate != side.Gate{Generation: to.Generation, Step: to.Step - 1}:

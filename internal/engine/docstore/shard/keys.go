@@ -16,10 +16,10 @@ import (
 )
 
 const (
-	// formatVersion is that of commands, of snapshots, and of stored state with no page.
+	// formatVersion is that of commands, of snapshots, and of the first stored state. Version 2 added pages.
 	formatVersion = 1
-	// pagedVersion is that of the stored state once it has held a page.
-	pagedVersion = 2
+	// rolledVersion is that of stored state whose roll is complete.
+	rolledVersion = 3
 )
 
 // space is the first byte of a key.
@@ -33,6 +33,8 @@ const (
 	collectionSpace space = 'k'
 	markSpace       space = 'm'
 	pageSpace       space = 'p'
+	sparePageSpace  space = 'q'
+	rollSpace       space = 'r'
 	tallySpace      space = 's'
 	intentSpace     space = 't'
 	cursorSpace     space = 'u'

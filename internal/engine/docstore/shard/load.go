@@ -125,6 +125,7 @@ func (l *loader) storeMarked(document, mark []byte) (err error) {
 		l.result.Discarded++
 	} else if document, err = fields.Set(document, mark); err == nil {
 		l.addDocument(l.total, l.key, document)
+		l.enrol(l.key)
 	}
 	return err
 }
@@ -132,11 +133,12 @@ func (l *loader) storeMarked(document, mark []byte) (err error) {
 // keepInPlace cuts items that start at p into pages. A row that must be
 // discarded or completed stays in its page too, hidden by a key in Pebble.
 func (l *loader) keepInPlace(items wire.Items, p page) error {
-	l.progress.Version = pagedVersion
 	var key, value []byte
 	notePage := func() {
 		p.hash = xxh3.Hash(items[:p.bytes])
 		key, value = appendKey(key[:0], pageSpace, l.name, p.last), p.appendValue(value[:0])
+		l.set(key, value)
+		key[0] = byte(sparePageSpace)
 		l.set(key, value)
 		items, p = items[p.bytes:], page{file: p.file, offset: p.offset + int64(p.bytes)}
 	}
@@ -171,7 +173,7 @@ func (l *loader) keepRow(row wire.Item) error {
 		l.total.add(checksum(l.key, row.Body), row.Body)
 		return nil
 	case len(mark) == 0:
-		l.set(l.key, nil)
+		l.removeDocument(l.key, true)
 	}
 	return l.storeMarked(row.Body, mark)
 }
@@ -215,5 +217,6 @@ func (l *loader) copyRow(row wire.Item, loaded *pageFinder) error {
 		return l.storeMarked(row.Body, mark)
 	}
 	l.addDocument(l.total, l.key, row.Body)
+	l.enrol(l.key)
 	return nil
 }

@@ -19,7 +19,7 @@ const mendStepBytes = 1 << 20
 
 func isWhole(span *pb.Span) bool { return len(span.GetFrom()) == 0 && len(span.GetTo()) == 0 }
 
-// Accept brands each damaged document of a span, and makes a whole collection's sum agree with what it now holds.
+// Accept brands each damaged or vanished document of a span, and makes a whole collection's sum agree with what it now holds.
 func (s *Shard) Accept(span *pb.Span) error {
 	_, err := read(s, func(v view) (any, error) {
 		kept, err := readTally(v, span.Collection)
@@ -28,9 +28,12 @@ func (s *Shard) Accept(span *pb.Span) error {
 		}
 		var counted tally
 		brand := v.control.brand()
-		_, walkErr := documentSpace.span(span).documents(v, true, func(key []byte, f found) bool {
+		_, walkErr := documentSpace.span(span).holdings(v, true, func(key []byte, f found) bool {
 			sum, sound := f.check(key)
-			if counted.add(sum, f.document); !sound {
+			if !f.vanished {
+				counted.add(sum, f.document)
+			}
+			if !sound || f.vanished {
 				err = s.commitLocally(func(u *update) error { return u.reseal(span.Collection, key, brand) })
 			}
 			return err == nil
@@ -50,17 +53,6 @@ func (s *Shard) Accept(span *pb.Span) error {
 		})
 		return nil, errors.Join(err, s.db.Flush())
 	})
-	return err
-}
-
-// reseal leaves the checksum of a document that is still damaged off by a flaw, which may be 0.
-func (u *update) reseal(collection string, storedKey []byte, flaw uint64) error {
-	value, err := get(u.shard.db, storedKey)
-	if old := foundIn(value); old.document != nil && old.flaw(storedKey) != 0 {
-		sum := checksum(storedKey, old.document) ^ flaw
-		u.setDocument(storedKey, sum, old.document)
-		u.tally(collection).Sum += sum - old.sum
-	}
 	return err
 }
 
@@ -152,6 +144,7 @@ func (s *Shard) replace(step *pb.Span, reply *pb.PinnedReply, whole bool) error 
 	u := s.newUpdate(s.progress.Applied, 0)
 	u.taintChanges()
 	u.clear(documentSpace.span(step))
+	u.clear(rollSpace.span(step))
 	u.clear(damageSpace.span(step))
 	t := u.tally(step.Collection)
 	if !whole {
@@ -165,7 +158,9 @@ func (s *Shard) replace(step *pb.Span, reply *pb.PinnedReply, whole bool) error 
 	for rest := record.Pack(reply.Entries); len(rest) > 0 && u.err == nil; {
 		var key, value []byte
 		key, value, rest, u.err = rest.NextPair()
-		u.set(documentSpace.key(step.Collection, key), value)
+		key = documentSpace.key(step.Collection, key)
+		u.set(key, value)
+		u.enrol(key)
 		if !whole {
 			t.Sum += foundIn(value).sum
 		}
@@ -256,7 +251,7 @@ func (s *Shard) readHeld(c *control, request *pb.PinnedRequest) (*pb.PinnedReply
 	name := request.Span.GetCollection()
 	t, err := readTally(snapshot, name)
 	var entries record.Pack
-	next, walkErr := documentSpace.span(request.Span).documents(snapshot, true, func(key []byte, f found) bool {
+	next, walkErr := documentSpace.span(request.Span).holdings(snapshot, true, func(key []byte, f found) bool {
 		if len(entries) >= mendStepBytes {
 			return false
 		}

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"errors"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
 )
 
@@ -14,7 +12,7 @@ type pageCursor struct {
 	store    *store
 	span     bounds
 	keysOnly bool
-	index    *pebble.Iterator
+	index    *twinIterator
 	buffer   *pageBuffer
 	rest     wire.Items
 	run      []page
@@ -26,11 +24,10 @@ type pageCursor struct {
 }
 
 func newPageCursor(from source, span bounds, keysOnly bool) (*pageCursor, error) {
-	index, err := pagesFrom(span.lower).iterate(from)
+	index, err := pagesFrom(from, span.lower)
 	if err != nil {
 		return nil, err
 	}
-	index.First()
 	return &pageCursor{store: from.stored(), span: span, keysOnly: keysOnly, index: index, buffer: pageBuffers.Get().(*pageBuffer)}, nil
 }
 
@@ -52,9 +49,9 @@ func (c *pageCursor) next() bool {
 func (c *pageCursor) fill() bool {
 	c.run = c.run[:0]
 	var first []byte
-	for ; c.index.Valid(); c.index.Next() {
+	for ; c.index.valid(); c.index.next() {
 		var p page
-		if p, c.err = pageAt(c.index); c.err != nil {
+		if p, c.err = pageAt(c.index.at()); c.err != nil {
 			return false
 		}
 		if first = p.storedKey(first[:0], p.first); bytes.Compare(first, c.span.upper) >= 0 || !c.adjoins(&p) {
@@ -62,7 +59,7 @@ func (c *pageCursor) fill() bool {
 		}
 		if c.key, c.prefix = p.storedKey(c.key[:0], nil), 1+len(p.name); c.keysOnly && p.documents == 1 {
 			c.rest = c.buffer.items[:0].Append(wire.Item{Key: p.first})
-			c.index.Next()
+			c.index.next()
 			return true
 		}
 		c.run = append(c.run, p)
@@ -85,5 +82,5 @@ func (c *pageCursor) adjoins(p *page) bool {
 
 func (c *pageCursor) close() error {
 	c.buffer.release()
-	return errors.Join(c.err, c.index.Close())
+	return errors.Join(c.err, c.index.close())
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -10,9 +11,9 @@ import (
 
 // pageFinder reads loaded documents by key.
 type pageFinder struct {
-	from   source
-	index  *pebble.Iterator
-	buffer *pageBuffer
+	from    source
+	indexes [2]*pebble.Iterator
+	buffer  *pageBuffer
 	// held is the page in buffer. rest is its items from the key that was last found.
 	held page
 	rest wire.Items
@@ -21,12 +22,6 @@ type pageFinder struct {
 
 // find returns nil if no page has the key. The document lasts until the next call.
 func (f *pageFinder) find(storedKey []byte) (document []byte, err error) {
-	if f.index == nil {
-		if f.index, err = pageSpace.all().iterate(f.from); err != nil {
-			return nil, err
-		}
-		f.buffer = pageBuffers.Get().(*pageBuffer)
-	}
 	if !f.held.covers(storedKey) {
 		if found, err := f.fetch(storedKey); !found {
 			return nil, err
@@ -47,15 +42,31 @@ func (f *pageFinder) find(storedKey []byte) (document []byte, err error) {
 	}
 }
 
-// fetch reads the page that covers a key, if there is one.
+// fetch reads the page that covers a key, if either copy of the index has one.
 func (f *pageFinder) fetch(storedKey []byte) (found bool, err error) {
-	f.held, f.seek = page{}, append(append(f.seek[:0], byte(pageSpace)), storedKey[1:]...)
-	if !f.index.SeekGE(f.seek) {
-		return false, f.index.Error()
+	f.held = page{}
+	for i, index := range [...]space{pageSpace, sparePageSpace} {
+		if f.indexes[i] == nil {
+			if f.indexes[i], err = index.all().iterate(f.from); err != nil {
+				return false, err
+			}
+		}
+		var p page
+		if f.seek = append(append(f.seek[:0], byte(index)), storedKey[1:]...); f.indexes[i].SeekGE(f.seek) {
+			p, err = pageAt(f.indexes[i])
+		}
+		if err = errors.Join(err, f.indexes[i].Error()); err != nil {
+			return false, err
+		} else if p.covers(storedKey) {
+			return f.hold(p)
+		}
 	}
-	p, err := pageAt(f.index)
-	if err != nil || !p.covers(storedKey) {
-		return false, err
+	return false, nil
+}
+
+func (f *pageFinder) hold(p page) (bool, error) {
+	if f.buffer == nil {
+		f.buffer = pageBuffers.Get().(*pageBuffer)
 	}
 	if err := f.from.stored().readPages(f.buffer, p); err != nil {
 		return false, err
@@ -64,10 +75,14 @@ func (f *pageFinder) fetch(storedKey []byte) (found bool, err error) {
 	return true, nil
 }
 
-func (f *pageFinder) close() error {
-	if f.index == nil {
-		return nil
+func (f *pageFinder) close() (err error) {
+	if f.buffer != nil {
+		f.buffer.release()
 	}
-	f.buffer.release()
-	return f.index.Close()
+	for _, index := range f.indexes {
+		if index != nil {
+			err = errors.Join(err, index.Close())
+		}
+	}
+	return err
 }

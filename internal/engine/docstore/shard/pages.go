@@ -69,9 +69,9 @@ func (p *page) storedKey(dst, key []byte) []byte {
 	return append(append(append(dst, byte(documentSpace)), p.name...), key...)
 }
 
-// pagesFrom is the index from the first page that ends at or after a stored key.
-func pagesFrom(storedKey []byte) bounds {
-	return bounds{pageSpace.of(storedKey), pageSpace.all().upper}
+// pagesFrom passes over both copies of the index, from the first page that ends at or after a stored key.
+func pagesFrom(from pebble.Reader, storedKey []byte) (*twinIterator, error) {
+	return bounds{pageSpace.of(storedKey), pageSpace.all().upper}.iterateTwins(from, sparePageSpace)
 }
 
 // pageBuffer holds pages that have been read and checked.
@@ -110,21 +110,21 @@ func (p *page) covers(storedKey []byte) bool {
 
 // eachPage visits the pages that reach between two stored keys, until visit returns false.
 func eachPage(from pebble.Reader, span bounds, visit func(*page) (bool, error)) (err error) {
-	index, err := pagesFrom(span.lower).iterate(from)
+	index, err := pagesFrom(from, span.lower)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, index.Close()) }()
+	defer func() { err = errors.Join(err, index.close()) }()
 	var first []byte
 	var p page
-	for more := index.First(); more; more = index.Next() {
-		if p, err = pageAt(index); err != nil {
+	for ; index.valid(); index.next() {
+		if p, err = pageAt(index.at()); err != nil {
 			return err
 		}
 		if first = p.storedKey(first[:0], p.first); bytes.Compare(first, span.upper) >= 0 {
 			return nil
 		}
-		if more, err = visit(&p); !more || err != nil {
+		if more, err := visit(&p); !more || err != nil {
 			return err
 		}
 	}

@@ -22,8 +22,9 @@ func TestPagesChangeNoAnswer(t *testing.T) {
 			for range 500 {
 				w.randomStep(random)
 			}
-			if w.compare(); w.paged.progress.Version != pagedVersion || w.plain.progress.Version != formatVersion {
-				t.Errorf("the stored versions are %d with pages, and %d without", w.paged.progress.Version, w.plain.progress.Version)
+			w.compare()
+			if damaged := w.paged.scrub(func() {}); damaged != nil {
+				t.Errorf("the scrub reports %v", damaged)
 			}
 		})
 	}

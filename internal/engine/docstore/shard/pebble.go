@@ -21,7 +21,7 @@ func pebbleOptions() *pebble.Options {
 	options.MemTableSize, options.MemTableStopWritesThreshold = memTableBytes, maxMemTables
 	// No flushed file spans the index of pages, or each read of a loaded document would search that file too.
 	// Nor does a file of documents hold anything else, so damage to it loses only documents.
-	options.Experimental.SpanPolicyFunc = lsm.CutAt(byte(documentSpace), byte(documentSpace+1), byte(pageSpace), byte(pageSpace+1))
+	options.Experimental.SpanPolicyFunc = lsm.CutAt(byte(documentSpace), byte(documentSpace+1), byte(pageSpace), byte(sparePageSpace), byte(rollSpace), byte(rollSpace+1))
 	options.L0CompactionThreshold = 8
 	options.L0StopWritesThreshold, options.LBaseMaxBytes = 1000, 512<<20
 	options.FlushSplitBytes, options.TargetFileSizes[0] = 32<<20, 16<<20

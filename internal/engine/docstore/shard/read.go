@@ -35,9 +35,13 @@ func (s *Shard) Scan(request *pb.ScanRequest, pace *yield.Reader) (*pb.ScanReply
 		name, limit := request.Span.GetCollection(), int(min(max(request.MaxBytes, 1), maxReplyBytes))
 		var entries record.Pack
 		var abridged []byte
-		next, err := documentSpace.span(request.Span).documents(v, !request.KeysOnly, func(key []byte, f found) bool {
+		var vanished [][]byte
+		next, err := documentSpace.span(request.Span).holdings(v, !request.KeysOnly, func(key []byte, f found) bool {
 			if len(entries) >= limit {
 				return false
+			} else if f.vanished {
+				vanished, limit = append(vanished, bytes.Clone(ownKey(name, key))), limit-len(key)
+				return true
 			}
 			var value []byte
 			if !request.KeysOnly {
@@ -58,7 +62,7 @@ func (s *Shard) Scan(request *pb.ScanRequest, pace *yield.Reader) (*pb.ScanReply
 			entries = entries.Append(ownKey(name, key)).Append(value)
 			return true
 		})
-		return &pb.ScanReply{Entries: entries, Next: ownKey(name, next), Index: v.progress.Applied}, err
+		return &pb.ScanReply{Entries: entries, Next: ownKey(name, next), Index: v.progress.Applied, Vanished: vanished}, err
 	})
 }
 
@@ -75,15 +79,18 @@ func (s *Shard) Lookup(request *pb.LookupRequest) (*pb.LookupReply, error) {
 		finder.written.Run = len(items) >= lsm.RunKeys && slices.IsSortedFunc(items, wire.CompareItems) && bytes.Equal(items[0].Collection, items[len(items)-1].Collection)
 		var documents record.Pack
 		var storedKey []byte
+		var vanished []uint32
 		for i := 0; i < len(items) && len(documents) < maxReplyBytes; i++ {
 			storedKey = appendKey(storedKey[:0], documentSpace, items[i].Collection, items[i].Key)
 			f, err := finder.find(storedKey)
 			if err != nil {
 				return nil, err
+			} else if f.vanished {
+				vanished = append(vanished, uint32(i))
 			}
 			documents = documents.Append(answer(f.document, items[i].Body, request.KeysOnly))
 		}
-		return &pb.LookupReply{Documents: documents, Index: v.progress.Applied}, nil
+		return &pb.LookupReply{Documents: documents, Index: v.progress.Applied, Vanished: vanished}, nil
 	})
 }
 

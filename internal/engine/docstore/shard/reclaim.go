@@ -66,7 +66,7 @@ func (s *Shard) reclaim(ctx context.Context, pause func(context.Context) error) 
 	}
 	if err == nil {
 		// Until the removals are compacted away, each search for a key with no document steps over all of them.
-		err = errors.Join(s.db.Flush(), s.db.Compact(ctx, pageSpace.all().lower, pageSpace.all().upper, false))
+		err = errors.Join(s.db.Flush(), s.db.Compact(ctx, pageSpace.all().lower, sparePageSpace.all().upper, false))
 	}
 	if err != nil {
 		return surveyed, err
@@ -136,9 +136,9 @@ func liveBytes(ctx context.Context, from source) (_ map[pagefiles.ID]int64, err 
 func (u *update) dissolve(span bounds, chosen func(*page) bool) (next []byte, err error) {
 	// Passing a page by costs about as much as moving this many bytes.
 	const passBytes = 64
-	written, buffer, work := u.shard.db.NewFinder(), pageBuffers.Get().(*pageBuffer), 0
+	stored, buffer, work := newFinder(u.shard.db), pageBuffers.Get().(*pageBuffer), 0
 	defer buffer.release()
-	written.Run = true
+	stored.written.Run = true
 	err = eachPage(u.shard.db, span, func(p *page) (bool, error) {
 		if work += passBytes; work > dissolveStepBytes {
 			next = p.storedKey(nil, p.first)
@@ -147,22 +147,26 @@ func (u *update) dissolve(span bounds, chosen func(*page) bool) (next []byte, er
 			return true, nil
 		}
 		work += p.bytes
-		u.note(u.batch.Delete(pageSpace.of(p.storedKey(nil, p.last)), nil))
+		last := p.storedKey(nil, p.last)
+		u.note(errors.Join(u.batch.Delete(pageSpace.of(last), nil), u.batch.Delete(sparePageSpace.of(last), nil)))
 		err := u.shard.db.readPages(buffer, *p)
 		var key []byte
 		for rest := buffer.items; len(rest) > 0 && err == nil; {
 			item, after, _ := rest.Next()
 			key, rest = p.storedKey(key[:0], item.Key), after
-			value, isWritten, findErr := written.Find(key)
+			f, isWritten, findErr := stored.findWritten(key)
 			if err = findErr; !isWritten {
 				u.setDocument(key, checksum(key, item.Body), item.Body)
-			} else if len(value) == 0 {
-				u.note(u.batch.Delete(key, nil))
+				u.enrol(key)
+			} else if f.vanished {
+				u.noteVanished(key, f.brand)
+			} else if f.document == nil {
+				u.removeDocument(key, false)
 			}
 		}
 		return true, err
 	})
-	return next, errors.Join(err, written.Close())
+	return next, errors.Join(err, stored.close())
 }
 
 // dissolveAll moves every page that reaches into a span into Pebble. The caller holds mu.

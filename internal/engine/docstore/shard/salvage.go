@@ -36,7 +36,7 @@ func (w *wreck) close() error { return errors.Join(w.Close(), w.pages.files.Clos
 func (w *wreck) surveyPages(visit func(*page, wire.Items) error) (lsm.Ranges, error) {
 	var damaged []lsm.Range
 	var buffer pageBuffer
-	unlisted, err := w.Survey(byte(pageSpace), func(key, value []byte) error {
+	read := func(key, value []byte) error {
 		p, err := decodePage(key, value)
 		if err == nil {
 			err = w.pages.readPages(&buffer, p)
@@ -47,6 +47,18 @@ func (w *wreck) surveyPages(visit func(*page, wire.Items) error) (lsm.Ranges, er
 			damaged, err = append(damaged, lsm.Range{From: p.storedKey(nil, p.first)[1:], To: successor(key[1:])}), nil
 		}
 		return err
+	}
+	unlisted, err := w.Survey(byte(pageSpace), read)
+	if err != nil {
+		return nil, err
+	}
+	_, err = w.Survey(byte(sparePageSpace), func(key, value []byte) error {
+		if unlisted.Has(key[1:]) {
+			return nil
+		} else if listed, err := get(w, pageSpace.of(key)); listed != nil || err != nil {
+			return err
+		}
+		return read(key, value)
 	})
 	return unlisted.Join(damaged...), err
 }
@@ -87,11 +99,18 @@ func CopyReadable(dir, to string) (_ lsm.Ranges, err error) {
 			return nil, err
 		}
 	}
+	unrolled, err := w.Survey(byte(rollSpace), into.Put)
+	if err != nil {
+		return nil, err
+	}
 	written, err := w.Survey(byte(documentSpace), into.Put)
 	if err = errors.Join(err, into.Commit()); err != nil {
 		return nil, err
 	}
 	paged, err := w.surveyPages(func(p *page, items wire.Items) error { return copyPage(into, p, items, written) })
+	if err = errors.Join(err, into.Commit()); err == nil && len(unrolled) > 0 {
+		err = completeRoll(into.DB)
+	}
 	return written.Join(paged...), err
 }
 
@@ -105,8 +124,11 @@ func copyPage(into *lsm.Copier, p *page, items wire.Items, unreadable lsm.Ranges
 		}
 		key, items = p.storedKey(key[:0], item.Key), rest
 		value, err := get(into, key)
+		if err == nil && value == nil {
+			value, err = get(into, rollSpace.of(key))
+		}
 		if err == nil && value == nil && !unreadable.Has(key[1:]) {
-			err = into.Put(key, found{document: item.Body, paged: true}.appendValue(nil, key))
+			err = errors.Join(into.Put(key, found{document: item.Body, paged: true}.appendValue(nil, key)), into.Put(rollSpace.of(key), rolledValue))
 		}
 		if err != nil {
 			return err

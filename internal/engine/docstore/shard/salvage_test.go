@@ -31,6 +31,14 @@ func (r *replica) documents() map[string]string {
 	return all
 }
 
+// backup returns a copy of the replica's files.
+func (l *logged) backup() string {
+	dir := filepath.Join(l.t.TempDir(), "data")
+	must(l.t, l.db.Checkpoint(dir))
+	must(l.t, os.CopyFS(filepath.Join(dir, pagesDir), os.DirFS(filepath.Join(l.dir, "data", pagesDir))))
+	return dir
+}
+
 func checkSalvage(got, want map[string]string, lost lsm.Ranges) error {
 	for key, document := range got {
 		if want[key] != document {
@@ -57,24 +65,27 @@ func TestASalvagedShardHasNoStaleDocument(t *testing.T) {
 		}
 		want := w.plain.documents()
 		for _, pattern := range []string{"*.sst", "*.blob", "pages/*"} {
-			dir := filepath.Join(t.TempDir(), "data")
-			must(t, w.paged.db.Checkpoint(dir))
-			must(t, os.CopyFS(filepath.Join(dir, pagesDir), os.DirFS(filepath.Join(w.paged.dir, "data", pagesDir))))
-			paths, _ := filepath.Glob(filepath.Join(dir, pattern))
-			if len(paths) == 0 {
-				continue
+			whole := w.paged.backup()
+			paths, _ := filepath.Glob(filepath.Join(whole, pattern))
+			if pattern != "*.sst" && len(paths) > 0 { // Only those differ in what kind of key they hold.
+				paths = paths[random.IntN(len(paths)):][:1]
 			}
-			must(t, os.Remove(paths[random.IntN(len(paths))]))
-			lost, err := CopyReadable(dir, dir+".new")
-			if errors.Is(err, lsm.ErrOwnRecords) {
-				continue
+			for _, path := range paths {
+				dir := filepath.Join(t.TempDir(), "data")
+				must(t, errors.Join(os.CopyFS(dir, os.DirFS(whole)), os.Remove(dir+path[len(whole):])))
+				lost, err := CopyReadable(dir, dir+".new")
+				if errors.Is(err, lsm.ErrOwnRecords) {
+					continue
+				}
+				must(t, err)
+				salvaged, err := Open(dir+".new", alone, noLosses(t))
+				must(t, err)
+				got := (&replica{Shard: salvaged, t: t}).documents()
+				if err := errors.Join(checkSalvage(got, want, lost), salvaged.Close()); err != nil {
+					t.Fatalf("seed %d, without %s: %v", seed, filepath.Base(path), err)
+				}
+				lostSome[pattern] = lostSome[pattern] || len(got) < len(want)
 			}
-			must(t, err)
-			got := open(t, dir+".new").documents()
-			if err := checkSalvage(got, want, lost); err != nil {
-				t.Fatalf("seed %d, without one of %s: %v", seed, pattern, err)
-			}
-			lostSome[pattern] = lostSome[pattern] || len(got) < len(want)
 		}
 	}
 	if want := "map[*.blob:true *.sst:true pages/*:true]"; fmt.Sprint(lostSome) != want {

@@ -30,7 +30,7 @@ type scrubPlace struct {
 
 // Scrub checks some more of this replica's documents. A changed document fails
 // its own checksum, and is reported by key. A removed one is missing from the
-// collection's sum, and the whole collection is reported.
+// collection's sum, so the whole collection is reported, and perhaps its key too.
 func (s *Shard) Scrub(request *pb.ScrubRequest, pace *yield.Reader) (*pb.ScrubReply, error) {
 	if len(request.Keys) > 0 {
 		return read(s, func(v view) (*pb.ScrubReply, error) { return v.scrubKeys(request) })
@@ -96,14 +96,14 @@ func (s *Shard) scrubCollection(place *scrubPlace, brand uint64, limit int64, re
 	}
 	span := &pb.Span{Collection: name, From: place.Next}
 	var damaged [][]byte
-	next, err := documentSpace.span(span).documents(snapshot, true, func(key []byte, f found) bool {
+	next, err := documentSpace.span(span).holdings(snapshot, true, func(key []byte, f found) bool {
 		if reply.Bytes >= limit {
 			return false
 		}
 		pace.Read(len(key) + len(f.document))
-		sum, sound := f.check(key)
+		sum, untold := f.audit(key, brand)
 		place.Sum, reply.Bytes = place.Sum+sum, reply.Bytes+int64(len(key)+checksumBytes+len(f.document))
-		if !sound && f.flaw(key) != brand && len(damaged) <= maxDamagedKeys {
+		if untold && len(damaged) <= maxDamagedKeys {
 			damaged = append(damaged, slices.Clone(ownKey(name, key)))
 		}
 		return true
@@ -143,7 +143,7 @@ func finishScrub(r pebble.Reader, place *scrubPlace, damaged [][]byte) (_ [][]by
 	return damaged, kept.Sum == place.Sum, err
 }
 
-// Corrupt runs ops on this replica alone, and leaves every checksum and sum as
+// Corrupt runs ops on this replica alone, and leaves every checksum and sum, and the roll, as
 // it was. It is for drills.
 func (s *Shard) Corrupt(tamper *pb.Tamper) error {
 	return s.changeLocally(func(u *update) error {
@@ -156,9 +156,12 @@ func (s *Shard) Corrupt(tamper *pb.Tamper) error {
 			if slot.document, err = perform(op, slot.document); err != nil {
 				return err
 			}
-			if slot.document == nil {
-				u.removeDocument(slot)
-			} else {
+			switch {
+			case slot.document == nil && slot.paged:
+				u.set(slot.storedKey, nil)
+			case slot.document == nil:
+				u.note(u.batch.Delete(slot.storedKey, nil))
+			default:
 				u.setDocument(slot.storedKey, slot.oldSum, slot.document)
 			}
 		}

@@ -34,8 +34,8 @@ type progress struct {
 }
 
 func decodeProgress(value []byte) (p progress, err error) {
-	if len(value) > 0 && value[0] != formatVersion && value[0] != pagedVersion {
-		return p, fmt.Errorf("the shard's data has format version %d, and this program reads only versions %d and %d", value[0], formatVersion, pagedVersion)
+	if len(value) > 0 && (value[0] < formatVersion || value[0] > rolledVersion) {
+		return p, fmt.Errorf("the shard's data has format version %d, and this program reads only versions %d to %d", value[0], formatVersion, rolledVersion)
 	}
 	_, err = binary.Decode(append(slices.Clip(value), make([]byte, 16)...), binary.BigEndian, &p)
 	return p, err
@@ -121,7 +121,7 @@ func (s *Shard) KeepLoadsInLog(locate func(index uint64) (raftlog.Location, erro
 
 // reload reads everything that is kept in memory.
 func (s *Shard) reload() error {
-	s.progress = progress{Version: formatVersion, Shard: uint32(s.place.Shard), Shards: uint32(s.place.Shards)}
+	s.progress = progress{Version: rolledVersion, Shard: uint32(s.place.Shard), Shards: uint32(s.place.Shards)}
 	value, err := get(s.db, progressSpace.first())
 	if value != nil {
 		s.progress, err = decodeProgress(value)
@@ -136,10 +136,25 @@ func (s *Shard) reload() error {
 	if err := s.pending.reload(s.db); err != nil {
 		return err
 	}
+	if err := s.upgrade(); err != nil {
+		return err
+	}
 	stored, err := readControl(s.db)
 	s.control.Store(stored)
 	s.upheavals.Add(1)
 	return err
+}
+
+// upgrade brings the stored state to this program's version.
+func (s *Shard) upgrade() error {
+	if s.progress.Version == rolledVersion {
+		return nil
+	}
+	if err := completeRoll(s.db.DB); err != nil {
+		return err
+	}
+	s.progress.Version = rolledVersion
+	return s.newUpdate(s.progress.Applied, 0).commit()
 }
 
 // Close waits for reads to end and saves the state. The log must have stopped.

@@ -35,17 +35,17 @@ type slot struct {
 	written  bool
 	// tentative says that the part being run has written it.
 	tentative bool
-	// refused says that the leader holds it damaged.
-	refused bool
-	lock    lock
+	// refused says that the leader holds it damaged, and refusedDelete that it has vanished there.
+	refused, refusedDelete bool
+	lock                   lock
 }
 
 // prior is what was stored under a key before a command.
 type prior struct {
 	// fetched says that the rest is known.
-	fetched          bool
-	existed, damaged bool
-	oldSum           uint64
+	fetched                    bool
+	existed, damaged, vanished bool
+	oldSum                     uint64
 	// flaw is what a damaged document's checksum is off by.
 	flaw     uint64
 	oldBytes int
@@ -63,6 +63,12 @@ type workspace struct {
 func writes(item wire.Item) bool { return item.Kind != wire.Get }
 
 func readsDocument(item wire.Item) bool { return item.Kind != wire.Put && item.Kind != wire.Delete }
+
+// refuses reports whether this replica's damage stands in an op's way. A delete that finds nothing
+// is not logged, so the other side would keep a row that has vanished here.
+func (p *prior) refuses(op wire.Item) bool {
+	return p.damaged && readsDocument(op) || p.vanished && op.Kind != wire.Put
+}
 
 func decodeItems(packed wire.Items) ([]wire.Item, error) {
 	items, err := packed.Decode(make([]wire.Item, 0, min(len(packed)/64, 4096)))
@@ -162,7 +168,7 @@ func fetch(r source, slots []*slot, maxBytes int) (err error) {
 
 func (s *slot) fetch(finder *finder) error {
 	old, err := finder.find(s.storedKey)
-	if s.prior, s.document = (prior{fetched: true}), nil; old.document != nil {
+	if s.prior, s.document = (prior{fetched: true, vanished: old.vanished}), nil; old.document != nil {
 		sum, sound := old.check(s.storedKey)
 		s.existed, s.damaged, s.oldSum, s.oldBytes, s.document = true, !sound, sum, len(old.document), []byte{}
 		if !sound {
@@ -198,9 +204,11 @@ func (u *update) store(w *workspace) {
 			u.taintChanges()
 		}
 		if s.document != nil {
-			u.addDocument(t, s.storedKey, s.document)
-		} else if s.existed {
-			u.removeDocument(s)
+			if u.addDocument(t, s.storedKey, s.document); !s.existed || s.paged {
+				u.enrol(s.storedKey)
+			}
+		} else if s.existed || s.vanished {
+			u.removeDocument(s.storedKey, s.paged)
 		}
 	}
 }

@@ -21,7 +21,7 @@ const (
 
 // snapshot writes the format's version, then each key and value in order, each
 // after its length as a uvarint, and last an empty key. It has no pages: their
-// documents are written as if Pebble held them.
+// documents are written as if Pebble held them. Nor has it a roll, but a note for each document that has vanished.
 type snapshot struct {
 	*moment
 	mayCopyDamage func(collections []string) error
@@ -55,15 +55,15 @@ func (s snapshot) Write(w io.Writer) error {
 		return err == nil
 	}
 	var value []byte
-	documents, pages := documentSpace.all(), pageSpace.all()
+	documents := documentSpace.all()
 	_, before := bounds{[]byte{0}, documents.lower}.walk(s, true, write)
-	_, within := documents.documents(s, true, func(key []byte, f found) bool {
+	_, within := documents.holdings(s, true, func(key []byte, f found) bool {
 		seen.add(key, f, c.brand())
 		value = f.appendValue(value[:0], key)
 		return write(key, value)
 	})
-	_, between := bounds{documents.upper, pages.lower}.walk(s, true, write)
-	_, after := bounds{pages.upper, lsm.End}.walk(s, true, write)
+	_, between := bounds{documents.upper, pageSpace.first()}.walk(s, true, write)
+	_, after := bounds{rollSpace.all().upper, lsm.End}.walk(s, true, write)
 	if err = errors.Join(err, before, within, between, after); err != nil {
 		return err
 	}
@@ -84,8 +84,8 @@ type checked struct {
 func (c census) add(storedKey []byte, f found, brand uint64) {
 	name, _, _ := bytes.Cut(storedKey[1:], []byte{0})
 	if of := c[string(name)]; of != nil {
-		sum, sound := f.check(storedKey)
-		of.sum, of.changed = of.sum+sum, of.changed || !sound && f.flaw(storedKey) != brand
+		sum, untold := f.audit(storedKey, brand)
+		of.sum, of.changed = of.sum+sum, of.changed || untold
 	}
 }
 

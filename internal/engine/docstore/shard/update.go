@@ -86,7 +86,7 @@ func (u *update) setMessage(key []byte, message proto.Message) {
 	u.set(key, value)
 }
 
-// setDocument stores a document, and leaves the tally to the caller.
+// setDocument stores a document, and leaves the tally and the roll to the caller.
 func (u *update) setDocument(storedKey []byte, sum uint64, document []byte) {
 	op := u.batch.SetDeferred(len(storedKey), checksumBytes+len(document))
 	copy(op.Key, storedKey)
@@ -95,7 +95,7 @@ func (u *update) setDocument(storedKey []byte, sum uint64, document []byte) {
 	u.note(op.Finish())
 }
 
-// addDocument stores and counts a document.
+// addDocument stores and counts a document, and leaves the roll to the caller.
 func (u *update) addDocument(t *tally, storedKey, document []byte) {
 	sum := checksum(storedKey, document)
 	u.setDocument(storedKey, sum, document)
