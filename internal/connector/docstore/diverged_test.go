@@ -41,11 +41,15 @@ func (f *fixture) damageAccount(node int, damage wire.Item) (record.Key, record.
 	return key, row
 }
 
-// corrupt silently runs an op on a key of the first table, on one replica of the first shard.
+// corrupt silently runs an op on a key of the first table, on one replica of the first shard. A delete leaves no trace there.
 func (f *fixture) corrupt(node int, key record.Key, damage wire.Item) {
+	f.tamper(node, key, damage, true)
+}
+
+func (f *fixture) tamper(node int, key record.Key, damage wire.Item, traceless bool) {
 	damage.Collection, damage.Key = f.table(f.tables[0]).nameBytes, key
 	f.eventually(func() error {
-		_, err := callReplica(f.ctx, f.Side, replica{0, node}, pb.ShardClient.Corrupt, &pb.Tamper{Items: wire.Items{}.Append(damage)})
+		_, err := callReplica(f.ctx, f.Side, replica{0, node}, pb.ShardClient.Corrupt, &pb.Tamper{Items: wire.Items{}.Append(damage), Traceless: traceless})
 		return err
 	})
 }
@@ -183,16 +187,20 @@ func TestLeaderThatHasLostADocumentAcceptsNoInsertThatItsPeersRefuse(t *testing.
 func TestLeaderReadsNoDocumentThatItAloneHasLostOrChanged(t *testing.T) {
 	t.Parallel()
 	for name, given := range map[string]struct {
-		damage wire.Item
-		gets   int
+		damage    wire.Item
+		gets      int
+		traceless bool
 	}{
-		"lost":                 {wire.Item{Kind: wire.Delete}, 1},
-		"lost, in a read of 2": {wire.Item{Kind: wire.Delete}, 2},
-		"changed":              {wire.Item{Kind: wire.Increment, Body: fields.AppendDelta(nil, "amount", fields.Int64, 1)}, 1},
+		"lost":                  {wire.Item{Kind: wire.Delete}, 1, true},
+		"lost, in a read of 2":  {wire.Item{Kind: wire.Delete}, 2, true},
+		"lost, but in the roll": {wire.Item{Kind: wire.Delete}, 1, false},
+		"changed":               {wire.Item{Kind: wire.Increment, Body: fields.AppendDelta(nil, "amount", fields.Int64, 1)}, 1, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startWithTwoTables(t)
-			key, row := f.damageAccount(f.leader(), given.damage)
+			node := f.leader()
+			key, row := f.damageAccount(node, wire.Item{Kind: wire.Get})
+			f.tamper(node, key, given.damage, given.traceless)
 			get := record.Op{Kind: record.Get, Table: f.tables[0], Key: key}
 			if got := f.answerTo(slices.Repeat([]record.Op{get}, given.gets)...).Rows[0]; !bytes.Equal(got, row) {
 				t.Fatalf("the account reads as %x, not as %x", got, row)

@@ -95,7 +95,7 @@ func TestDamageThatNoPeerContradictsIsNotServed(t *testing.T) {
 			f := given.start(t)
 			key, row := f.damageAccount(0, wire.Item{Kind: wire.Get})
 			for node := range f.ScrubNodes() {
-				f.corrupt(node, key, given.damage)
+				f.tamper(node, key, given.damage, false)
 			}
 			get, lost := record.Op{Kind: record.Get, Table: f.tables[0], Key: key}, given.damage.Kind == wire.Delete
 			ops := []record.Op{get, {Kind: record.Insert, Table: get.Table, Key: key, Row: row}, {Kind: record.Update, Table: get.Table, Key: key, Row: row}}

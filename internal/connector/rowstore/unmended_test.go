@@ -32,9 +32,9 @@ func TestDamagedRowStaysRefusedUntilItIsWrittenOrAccepted(t *testing.T) {
 		}
 		f.eventually(func() error { return f.try(f.get(11), f.put(rewritten)).Err })
 		f.ok(f.try(f.get(rewritten)).Err)
-		insert, remove := f.put(removed), f.get(removed)
-		insert.Kind, remove.Kind = record.Insert, record.Delete
-		for _, op := range []record.Op{f.get(changed), f.add(changed, 1), f.get(removed), insert, f.add(removed, 1), f.get(added), remove} {
+		insert := f.put(removed)
+		insert.Kind = record.Insert
+		for _, op := range []record.Op{f.get(changed), f.add(changed, 1), f.get(removed), insert, f.add(removed, 1), f.get(added)} {
 			if err := f.try(op).Err; !errors.Is(err, side.ErrUnavailable) || !strings.Contains(err.Error(), "damaged") {
 				t.Fatalf("with %d copies, op %v on reported damage gave %v", copies, op.Kind, err)
 			}

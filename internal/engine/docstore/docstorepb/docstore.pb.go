@@ -1973,7 +1973,9 @@ func (x *MoveGates) GetStep() uint32 {
 type Tamper struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Ops, run as one transaction.
-	Items         []byte `protobuf:"bytes,1,opt,name=items,proto3" json:"items,omitempty"`
+	Items []byte `protobuf:"bytes,1,opt,name=items,proto3" json:"items,omitempty"`
+	// For Corrupt: a document that is removed leaves no trace in the roll, so only a peer can tell.
+	Traceless     bool `protobuf:"varint,2,opt,name=traceless,proto3" json:"traceless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2013,6 +2015,13 @@ func (x *Tamper) GetItems() []byte {
 		return x.Items
 	}
 	return nil
+}
+
+func (x *Tamper) GetTraceless() bool {
+	if x != nil {
+		return x.Traceless
+	}
+	return false
 }
 
 // Pin has one replica hold its content as it is at this point of the log.
@@ -4010,9 +4019,10 @@ const file_docstore_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04step\x18\x03 \x01(\rR\x04step\"\x1e\n" +
+	"\x04step\x18\x03 \x01(\rR\x04step\"<\n" +
 	"\x06Tamper\x12\x14\n" +
-	"\x05items\x18\x01 \x01(\fR\x05items\"/\n" +
+	"\x05items\x18\x01 \x01(\fR\x05items\x12\x1c\n" +
+	"\ttraceless\x18\x02 \x01(\bR\ttraceless\"/\n" +
 	"\x03Pin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\"\xbc\x03\n" +

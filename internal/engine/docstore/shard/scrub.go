@@ -26,11 +26,13 @@ type scrubPlace struct {
 	Snapshot uint64 `json:"snapshot"`
 	Next     []byte `json:"next"`
 	Sum      uint64 `json:"sum"`
+	// Vanished says that the roll has shown a loss of which the migration has not been told.
+	Vanished bool `json:"vanished,omitempty"`
 }
 
 // Scrub checks some more of this replica's documents. A changed document fails
 // its own checksum, and is reported by key. A removed one is missing from the
-// collection's sum, so the whole collection is reported, and perhaps its key too.
+// collection's sum, and the whole collection is reported.
 func (s *Shard) Scrub(request *pb.ScrubRequest, pace *yield.Reader) (*pb.ScrubReply, error) {
 	if len(request.Keys) > 0 {
 		return read(s, func(v view) (*pb.ScrubReply, error) { return v.scrubKeys(request) })
@@ -92,7 +94,7 @@ func (s *Shard) scrubCollection(place *scrubPlace, brand uint64, limit int64, re
 	name := place.Collection
 	snapshot := s.held.take(place.Snapshot)
 	if snapshot == nil {
-		snapshot, place.Next, place.Sum = s.db.NewSnapshot(), nil, 0
+		snapshot, place.Next, place.Sum, place.Vanished = s.db.NewSnapshot(), nil, 0, false
 	}
 	span := &pb.Span{Collection: name, From: place.Next}
 	var damaged [][]byte
@@ -103,7 +105,9 @@ func (s *Shard) scrubCollection(place *scrubPlace, brand uint64, limit int64, re
 		pace.Read(len(key) + len(f.document))
 		sum, untold := f.audit(key, brand)
 		place.Sum, reply.Bytes = place.Sum+sum, reply.Bytes+int64(len(key)+checksumBytes+len(f.document))
-		if untold && len(damaged) <= maxDamagedKeys {
+		if untold && f.vanished {
+			place.Vanished = true
+		} else if untold && len(damaged) <= maxDamagedKeys {
 			damaged = append(damaged, slices.Clone(ownKey(name, key)))
 		}
 		return true
@@ -140,11 +144,11 @@ func finishScrub(r pebble.Reader, place *scrubPlace, damaged [][]byte) (_ [][]by
 		return nil, false, err
 	}
 	kept, err := readTally(r, place.Collection)
-	return damaged, kept.Sum == place.Sum, err
+	return damaged, kept.Sum == place.Sum && !place.Vanished, err
 }
 
-// Corrupt runs ops on this replica alone, and leaves every checksum and sum, and the roll, as
-// it was. It is for drills.
+// Corrupt runs ops on this replica alone, and leaves every checksum and sum as
+// it was, and as a rule the roll. It is for drills.
 func (s *Shard) Corrupt(tamper *pb.Tamper) error {
 	return s.changeLocally(func(u *update) error {
 		w, err := newWorkspace(s.db, u.control, tamper.Items)
@@ -157,6 +161,8 @@ func (s *Shard) Corrupt(tamper *pb.Tamper) error {
 				return err
 			}
 			switch {
+			case slot.document == nil && tamper.Traceless:
+				u.removeDocument(slot.storedKey, slot.paged)
 			case slot.document == nil && slot.paged:
 				u.set(slot.storedKey, nil)
 			case slot.document == nil:

@@ -195,7 +195,7 @@ func TestScrub(t *testing.T) {
 		"sound":            {op(wire.Get, "b", nil), nil, "[]"},
 		"changed":          {op(wire.Put, "b", counter(9)), nil, "[[b]]"},
 		"added":            {op(wire.Put, "bb", counter(9)), nil, "[[bb]]"},
-		"removed":          {op(wire.Delete, "b", nil), nil, "[[b] []]"},
+		"removed":          {op(wire.Delete, "b", nil), nil, "[[]]"},
 		"changed and used": {op(wire.Put, "b", counter(9)), op(wire.Increment, "b", addOne), "[[b]]"},
 		"removed and put":  {op(wire.Delete, "b", nil), op(wire.Put, "b", counter(3)), "[[]]"},
 	} {
