@@ -20,7 +20,7 @@ The leader now reads a command's keys before it logs it, and names the damaged o
 Brands then decide nothing by themselves, so three replicas get them too. `TestDocumentThatIsDamagedOnAllThreeStaysRefusedUntilItIsAccepted` and `TestDamageOnEveryDocumentReplicaIsRefusedAndListedWhileOneIsDown` show it.
 That read used to overlap with the commit, and now adds to a write's latency. A follower of an earlier release ignores the names.
 
-**One case stays open,** in `TestDamageThatNoPeerContradictsIsNotServed`. A document that has vanished from every replica leaves nothing under its key, and reads as absent.
+**One case stayed open** [until later](a-document-that-vanished-everywhere.md), in `TestDamageThatNoPeerContradictsIsNotServed`. A document that has vanished from every replica leaves nothing under its key, and reads as absent.
 A second key for each document that is written was built, and tried on the real programs with one replica. It refused a document that was inserted after the cutover and then removed, but a copied one still read as absent.
 Copied documents lie in pages, with no key of their own, and a removal there looks like a delete. Covering them takes a second record of every page and delete, in a new format that mends, wipes and acceptance keep too. So a fix is possible, and this one was dropped.
 
