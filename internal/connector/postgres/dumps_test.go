@@ -41,7 +41,7 @@ func TestOwnersToolsWorkThroughoutAMigration(t *testing.T) {
 			wantLive := func() {
 				t.Helper()
 				for _, user := range []string{pgtest.App, backup} {
-					f.backUp(user, elsewhere).session(pgtest.App).do("SELECT 1/count(*) FROM acct; SELECT _tidemark.confirm_run()").do("UPDATE acct SET bal = 1")
+					f.backUp(user, elsewhere).session(pgtest.App).do("SELECT _tidemark.confirm_run()").do("SELECT 1/count(*) FROM acct; UPDATE acct SET bal = 1")
 				}
 				f.tool(pgtest.App, "vacuumdb", "--analyze")
 				f.tool(pgtest.App, "reindexdb")

@@ -154,12 +154,33 @@ func (f *fixture) restoreDumpAfterCutover() {
 	f.tool(pgtest.Admin, "pg_restore", "--clean", "--if-exists", "--single-transaction", dump)
 }
 
-func TestDumpThatIsRestoredIntoItsOwnRunTakesNoWriteUntilItIsConfirmed(t *testing.T) {
+func TestDumpThatIsRestoredIntoItsOwnRunServesNoStatementUntilItIsConfirmed(t *testing.T) {
 	f := parallel(t, acct)
 	f.restoreDumpAfterCutover()
-	f.session(pgtest.App).refused(unconfirmed, "INSERT INTO acct VALUES (0)")
+	f.exec("ANALYZE acct; CREATE INDEX ON acct (bal)")
+	f.wantServiceOnlyOnceConfirmed()
+}
+
+func (f *fixture) wantServiceOnlyOnceConfirmed() {
+	f.Helper()
+	app := f.session(pgtest.App)
+	app.refused(unconfirmed, "INSERT INTO acct VALUES (0)")
+	app.refused(unconfirmed, "TABLE acct")
 	f.confirmIf(func() bool { return true })
-	f.exec("INSERT INTO acct VALUES (0)")
+	app.do("INSERT INTO acct VALUES (0); TABLE acct")
+}
+
+func TestOwnersRestoreChecksAndFillsWhatOnlyAConfirmedCopyServes(t *testing.T) {
+	f := parallel(t, acct+"CREATE TABLE card (id int PRIMARY KEY, acct bigint REFERENCES acct); INSERT INTO card VALUES (1, 1)")
+	f.exec("CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM acct")
+	app := f.backUp(pgtest.App, f.server).session(pgtest.App).do("SELECT 1/count FROM total")
+	app.refused(unconfirmed, "TABLE card")
+	app.do("SELECT _tidemark.confirm_run()").do("TABLE card")
+}
+
+func TestDumpOfTheSchemaAloneNeedsNoConfirmation(t *testing.T) {
+	f := parallel(t, acct)
+	f.backUp(pgtest.App, f.server, "--schema-only").exec("INSERT INTO acct VALUES (0); TABLE acct")
 }
 
 func TestRestoredSourceServesNoRowBeforeALeaderReachesIt(t *testing.T) {
@@ -167,8 +188,7 @@ func TestRestoredSourceServesNoRowBeforeALeaderReachesIt(t *testing.T) {
 	f := prepared(t, ownDatabase(t), acct)
 	backup := f.on(f.server.NewStandby(t, "backup"))
 	backup.server.Stop()
-	f.restoreDumpAfterCutover()
-	knownbug.Expect(t, "a table from a dump answers a query", "not refused", succeeded(f.session(pgtest.App).try("TABLE acct")))
+	f.cutOver()
 	f.server.Stop()
 	f.ok(backup.server.Start(f.ctx))
 	knownbug.Expect(t, "a backup that is still in recovery answers a query", "not refused", succeeded(backup.session(pgtest.App).try("TABLE acct")))
@@ -204,5 +224,5 @@ func TestCopyOfTheDatabaseThatTakesItsNameTakesNoWriteBeforeALeaderReachesIt(t *
 	f.side = f.open()
 	f.cutOver()
 	alone("ALTER DATABASE " + f.name + " RENAME TO closed; ALTER DATABASE backup RENAME TO " + f.name)
-	knownbug.Expect(t, "a copy in the same run has the same numbers", "not refused", succeeded(f.session(pgtest.App).try("INSERT INTO acct VALUES (0)")))
+	f.wantServiceOnlyOnceConfirmed()
 }

@@ -24,7 +24,7 @@ CREATE OR REPLACE FUNCTION _tidemark.define_guard(m _tidemark.migration, lenient
 DECLARE note text := 'BEGIN IF TG_OP OPERATOR(pg_catalog.=) ''TRUNCATE''::pg_catalog.text THEN PERFORM _tidemark.note_truncation(TG_RELID); END IF;';
 BEGIN
     EXECUTE 'CREATE OR REPLACE FUNCTION _tidemark.guard() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER ' || CASE WHEN m.step = 4
-        THEN format('AS %L', note || format(' IF %s THEN PERFORM _tidemark.await_confirmation(NULL); END IF;', _tidemark.in_another_run(m, true))
+        THEN format('AS %L', note || format(' IF %s THEN PERFORM _tidemark.await_confirmation(NULL); END IF;', _tidemark.in_another_run(m))
                              || _tidemark.noting_clients(m) || ' RETURN NULL; END')
         ELSE format('SET search_path = pg_catalog, pg_temp AS %L', note || format($guard$
             IF current_query() IS NOT NULL THEN %s END IF;
@@ -42,7 +42,7 @@ END $$;
 -- until the migration ends, since a standby that is away may have one, and nothing here shows that there is such a standby.
 -- On a server that was filled from a dump, the opening's transaction may lie ahead, and nothing is refused.
 CREATE OR REPLACE FUNCTION _tidemark.define_read_guard(m _tidemark.migration) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE confirmed text := format('IF %s AND NOT pg_catalog.pg_is_in_recovery() THEN PERFORM _tidemark.await_confirmation(member); END IF;', _tidemark.in_another_run(m, false));
+DECLARE confirmed text := format('IF %s AND NOT pg_catalog.pg_is_in_recovery() THEN PERFORM _tidemark.await_confirmation(member); END IF;', _tidemark.in_another_run(m));
 BEGIN
     EXECUTE 'CREATE OR REPLACE FUNCTION _tidemark.read_guard(member oid) RETURNS boolean LANGUAGE plpgsql ' || CASE
         WHEN m.step IN (1, 4) AND m.opened IS NULL THEN format('IMMUTABLE AS %L', format('BEGIN %s RETURN NULL; END', confirmed))
