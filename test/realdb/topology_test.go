@@ -9,7 +9,6 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
-	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
@@ -153,7 +152,6 @@ func TestPromotionThatLosesCommitsHaltsUntilARecopy(t *testing.T) {
 func TestChunksComeFromAStandby(t *testing.T) {
 	m := prepare(t, setup{schema: wideAcct, file: slowRate})
 	standby := m.pg.NewStandby(t, "standby", "recovery_min_apply_delay = 200ms", "log_statement = all")
-	primaryURL := m.sourceURL
 	m.sourceURL += fmt.Sprint("&tidemark_standbys=127.0.0.1:", standby.Port)
 	stop := m.keepWriting("UPDATE acct SET bal = # WHERE id = # * 7 % 1000", "UPDATE acct SET id = -id WHERE abs(id) = # * 13 % 1000 AND # % 8 = 0")
 	m.start()
@@ -164,11 +162,6 @@ func TestChunksComeFromAStandby(t *testing.T) {
 	time.Sleep(time.Second)
 	standby.Kill()
 	m.unthrottle()
-	clitest.Eventually(t, "the copy to wait for its standby", func() bool {
-		return strings.Contains(fmt.Sprint(m.cli.Status()), "the copy waits for a standby")
-	})
-	m.sourceURL = primaryURL + "&tidemark_standbys=none"
-	m.cli.Must("passwords", "-f", m.file())
 	m.cli.Ready()
 	stop()
 	m.prove()

@@ -43,8 +43,7 @@ func TestStandbyOfAnotherHistoryIsNotRead(t *testing.T) {
 	leaf.await("to_regclass('longer') IS NOT NULL")
 	leaf.await("pg_last_wal_replay_lsn() - '0/0' > " + fmt.Sprint(f.head().Commit+1<<20))
 	f.readingFrom(leaf)
-	f.wantCopyToWait()
-	f.require(len(f.sweep("acct")) == 1000, "the sweep read a standby of a promoted server")
+	f.require(len(f.scan("acct")) == 1000, "the scan read a standby of a promoted server")
 }
 
 // A server that is started from a copy of the files keeps the timeline's number.

@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
@@ -35,34 +33,12 @@ func TestScansUseAStandbyOnlyWhileItKeepsUp(t *testing.T) {
 	standby.admin("SELECT pg_wal_replay_pause()")
 	standby.await("pg_get_wal_replay_pause_state() = 'paused'")
 	f.exec("DELETE FROM acct WHERE id = 2")
-	f.wantCopyToWait()
-	f.require(len(f.sweep("acct")) == 998, "the sweep read a stale standby")
-
-	standby.admin("SELECT pg_wal_replay_resume()")
-	f.awaitCopy()
 	f.require(len(f.scan("acct")) == 998, "the scan read a stale standby")
 }
 
-func (f *fixture) sweep(table string) content {
-	rows := content{}
-	f.scanRange(rows, side.ScanRequest{Table: f.table(table), MaxBytes: 1 << 20, Sample: true})
-	return rows
-}
-
 func (f *fixture) tryToCopy() error {
-	_, err := f.side.Scan(f.ctx, side.ScanRequest{Table: f.table("acct"), MaxBytes: 1 << 20, Apart: true})
+	_, err := f.side.Scan(f.ctx, side.ScanRequest{Table: f.table("acct"), MaxBytes: 1 << 20})
 	return err
-}
-
-func (f *fixture) wantCopyToWait() {
-	f.Helper()
-	err := f.tryToCopy()
-	f.require(err != nil && side.Classify(err) == side.Passing && strings.Contains(err.Error(), "waits for a standby"), "the copy did not wait for a standby: %v", err)
-}
-
-func (f *fixture) awaitCopy() {
-	f.Helper()
-	f.ok(state.Poll(f.ctx, 50*time.Millisecond, func() (bool, error) { return f.tryToCopy() == nil, nil }))
 }
 
 func TestCopyReadsEveryStandbyAndOutlivesEach(t *testing.T) {
@@ -82,11 +58,7 @@ func TestCopyReadsEveryStandbyAndOutlivesEach(t *testing.T) {
 		f.require(len(f.scan("acct")) == 1000, "the scan lost rows with its standby")
 	}
 	second.Kill()
-	f.wantCopyToWait()
-	f.side = f.open()
-	f.wantCopyToWait()
-
-	f.config.URL += fmt.Sprint(",127.0.0.1:", f.server.Port)
+	f.require(len(f.scan("acct")) == 1000, "the scan lost rows with the last standby")
 	f.side = f.open()
 	f.ok(f.tryToCopy())
 }

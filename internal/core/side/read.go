@@ -56,8 +56,6 @@ type ScanRequest struct {
 	SkipDamaged bool
 	// Sample says that the chunk needs no watermark. Outside a migration, nothing may then be written.
 	Sample bool
-	// Apart has a side that has lost the servers which it scans fail, where it would turn to the one that takes the writes.
-	Apart bool
 	// AsOf, if not empty, is a head of the side, or the High of an earlier chunk. The chunk
 	// then need hold no later commit, so it may come from a checkpoint.
 	AsOf Positions

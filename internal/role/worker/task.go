@@ -69,7 +69,7 @@ func (w *worker) work(claim *task) func(context.Context) error {
 	sweeper.Began = began
 
 	var handle snapshot.Handler
-	request := side.ScanRequest{Table: table, MaxBytes: w.scope.window.ChunkBytes, AsOf: t.Low, Sample: sample, Apart: t.Kind == plan.CopyRows || job.AfterCopy}
+	request := side.ScanRequest{Table: table, MaxBytes: w.scope.window.ChunkBytes, AsOf: t.Low, Sample: sample}
 	if sample && t.Side != w.state.Live {
 		request.AsOf = began
 	}

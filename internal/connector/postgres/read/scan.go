@@ -70,11 +70,7 @@ func (s *Reader) Scan(ctx context.Context, request side.ScanRequest) (side.Chunk
 	if err != nil {
 		return side.Chunk{}, err
 	}
-	onServer := s.OnScanServer
-	if request.Apart {
-		onServer = s.OnCopyServer
-	}
-	err = onServer(ctx, request.AsOf, func(conn *pgxpool.Conn) error {
+	err = s.OnScanServer(ctx, request.AsOf, func(conn *pgxpool.Conn) error {
 		c = chunker{request: request, columns: columns, families: families, rowBytes: rowBytes}
 		c.chunk.Rest, c.chunk.Hashed = request.Range, request.Hash
 		return c.fill(ctx, conn)

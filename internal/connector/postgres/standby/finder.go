@@ -13,12 +13,10 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
-
-	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 const (
-	// Searches come firstRest after a failure, and then at gaps that double up to longestRest, unless the copy waits for one.
+	// Searches come firstRest after a failure, and then at gaps that double up to longestRest.
 	firstRest   = time.Second
 	longestRest = time.Minute
 	// The log is decoded on the primary for decoderRest after a standby has failed at that.
@@ -97,7 +95,6 @@ func (f *Finder) Read(ctx context.Context, read func(*Server) error) bool {
 		s.reads.Add(1)
 		err := read(s)
 		if s.reads.Add(-1); err == nil {
-			s.used.Store(true)
 			return true
 		}
 		f.drop(ctx, s, err)
@@ -116,30 +113,9 @@ func (f *Finder) drop(ctx context.Context, s *Server, why error) {
 	defer f.mu.Unlock()
 	if slices.Contains(f.found.fit, s) && ctx.Err() == nil {
 		slog.WarnContext(ctx, "a standby failed or lags", "standby", s.Address, "error", why)
-		f.found = findings{fit: without(f.found.fit, s), faults: append(slices.Clip(f.found.faults), fmt.Errorf("%s: %w", s.Address, why)), awaited: true}
+		f.found = findings{fit: without(f.found.fit, s), faults: append(slices.Clip(f.found.faults), fmt.Errorf("%s: %w", s.Address, why))}
 		f.since, f.rest = time.Now(), firstRest
 	}
-}
-
-// SparePrimary is for bulk work that no standby could do. It fails, and has the next search
-// come soon, if a standby that was listed or in use may come back.
-func (f *Finder) SparePrimary() error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if !f.found.awaited && len(f.found.fit) == 0 {
-		return nil
-	}
-	f.rest = firstRest
-	return fmt.Errorf("%w: the copy waits for a standby%s; bring one back, or let it read the primary: put %s=none in the URL and run `tidemark passwords`",
-		side.ErrUnavailable, Describe(f.found.faults), Parameter)
-}
-
-// Describe returns each fault after a semicolon.
-func Describe(faults []error) (text string) {
-	for _, fault := range faults {
-		text += "; " + fault.Error()
-	}
-	return text
 }
 
 // Any reports whether some standby is fit.
@@ -178,9 +154,6 @@ func (f *Finder) Survey(ctx context.Context) ([]*Server, []error) {
 	found := f.search.run(ctx)
 	return found.fit, found.faults
 }
-
-// Listed reports whether the URL names standbys.
-func (f *Finder) Listed() bool { return len(f.search.listed) > 0 }
 
 // All returns every server that may be a standby, fit or not, and listed or not.
 func (f *Finder) All(ctx context.Context) ([]*Server, error) {

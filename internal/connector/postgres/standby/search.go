@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -135,18 +134,14 @@ type findings struct {
 	// fit has the synchronous standbys only if no other is fit.
 	fit    []*Server
 	faults []error
-	// awaited says that a standby which is listed or has been read may come back. None does once one of them is a primary.
-	awaited bool
 }
 
 func (s *search) run(ctx context.Context) (found findings) {
 	candidates, servers, faults := s.tryAll(ctx, s.listed == nil)
 	var synchronous []*Server
-	promoted := false
 	for i, c := range candidates {
 		switch {
 		case faults[i] != nil:
-			promoted = promoted || errors.Is(faults[i], pgconn.ErrPrimaryConnection) && (s.listed != nil || servers[i].used.Load())
 		case c.Synchronous:
 			synchronous = append(without(synchronous, servers[i]), servers[i])
 		default:
@@ -158,14 +153,7 @@ func (s *search) run(ctx context.Context) (found findings) {
 		found.fit = synchronous
 	}
 	found.faults = slices.DeleteFunc(faults, func(err error) bool { return err == nil })
-	found.awaited = !promoted && (len(s.listed) > 0 || s.anyUsed())
 	return found
-}
-
-func (s *search) anyUsed() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.ContainsFunc(slices.Collect(maps.Values(s.servers)), func(s *Server) bool { return s.used.Load() })
 }
 
 // tryAll returns the candidates in a random order, each with its server and what is wrong with that.

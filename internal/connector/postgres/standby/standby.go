@@ -35,8 +35,6 @@ type Server struct {
 	system int64
 	// reads counts this process's reads that are under way or waiting there.
 	reads atomic.Int64
-	// used says that a read there has counted.
-	used atomic.Bool
 }
 
 // Await returns once a connection's server has replayed the log up to a place.

@@ -26,17 +26,6 @@ func (s *Store) OnScanServer(ctx context.Context, asOf side.Positions, scan func
 	return s.Pools.primaryTurns.run(ctx, scan)
 }
 
-// OnCopyServer is onScanServer for a copy and its sweep, which wait for a lost standby rather than bring all their reading to the primary.
-func (s *Store) OnCopyServer(ctx context.Context, asOf side.Positions, scan func(*pgxpool.Conn) error) error {
-	if done, err := s.onStandby(ctx, asOf, scan); done || err != nil {
-		return err
-	}
-	if err := s.Pools.Standbys.SparePrimary(); err != nil {
-		return err
-	}
-	return s.Pools.primaryTurns.run(ctx, scan)
-}
-
 // onStandby reports whether some standby has run scan.
 func (s *Store) onStandby(ctx context.Context, asOf side.Positions, scan func(*pgxpool.Conn) error) (done bool, err error) {
 	if !s.Pools.Standbys.Any(ctx) {
@@ -104,10 +93,9 @@ func (s *Store) CheckStandby(ctx context.Context) []side.Problem {
 		Text: fmt.Sprintf("there is no standby to use, so the primary will serve the copy and the proof, at %s, and decode the log, at %s", scanningCost, decodingCost),
 		Fix:  "add a hot standby, which takes nearly all of that; if it has another port or is cascaded, name it in the URL as " + standby.Parameter + "=host:port", Warning: true,
 	}
-	if s.Pools.Standbys.Listed() {
-		problem.Text = "there is no standby to use among those in the URL, and the copy will wait for one unless the list has the primary too"
+	for _, fault := range faults {
+		problem.Text += "; " + fault.Error()
 	}
-	problem.Text += standby.Describe(faults)
 	if slices.ContainsFunc(faults, func(err error) bool { return errors.Is(err, standby.ErrHidden) }) {
 		problem.Fix = "GRANT pg_read_all_stats TO " + catalog.Quote(s.Pools.Control.Config().ConnConfig.User)
 	}
