@@ -78,7 +78,7 @@ func TestAMigrationGoesOnWithNewPasswords(t *testing.T) {
 	m.cli.Refused("open the target with its new password", "passwords", "-f", m.file())
 	m.targetURL = strings.Replace(right, "/"+m.target.Name, "/other", 1)
 	m.cli.Refused("only the password", "passwords", "-f", m.file())
-	m.targetURL = right
+	m.targetURL, m.sourceURL = right, m.sourceURL+"&tidemark_standbys=none"
 	m.cli.Must("passwords", "-f", m.file())
 	m.rollback()
 	m.wantRows("SELECT bal FROM acct WHERE id = 1", "(7)")
