@@ -14,14 +14,13 @@ With none left:
 
 | Option | Verdict |
 |---|---|
-| Read the primary under the throttle, as before | The operator planned for a primary that serves no copy |
+| **Read the primary under the throttle, as before** | Kept in the end, although the operator may have planned for a primary that serves no copy |
 | Wait for a while, and then read it | The same surprise, later |
 | Have all reading wait | Replay's lookups, the checks of a switch and the scrub use the same path. A dead standby would block a rollback |
-| **Have the copy and its sweep wait, and let the rest go on** | Kept. The scrub and `verify --full` can still reach the primary, under the throttle, and its own key indexes are audited there as before |
+| Have the copy and its sweep wait, and let the rest go on | Built, and undone |
 
-Waiting needs a way on, and a migration's URL could not change. `tidemark passwords` now also takes a new `tidemark_standbys`. Listing the primary's own address asks for the old behaviour beforehand.
-That is the same rule that ends the wait after a failover: a listed server that is a primary is no standby to wait for.
+Waiting was a wrong guess. A standby may never come back: after a failover it can be on an abandoned timeline, or follow a server that was promoted by mistake.
+In both cases the `recopy` then waited for an operator, where v0.6.0 had reached a cutover by itself. The throttle already protects the primary, and `max_rate` and `pause` protect it further.
+`TestChunksComeFromAStandby` had been changed to expect the wait, and is as it was again. What stays of that design is that `tidemark passwords` takes a new `tidemark_standbys`.
 
 An error about the table, such as a value that cannot be read, is tried once on the primary, since only its word may halt a table. It does not count against the standby.
-
-**What is left.** Where the URL lists no standbys, only the process remembers that it had one. A worker that connects while all are down finds none, and reads the primary.

@@ -43,7 +43,29 @@ No statement failed. The larger cost is a dependence: with no control node, or w
 | Another session holds the fence's row, as a commit does that waits for a standby | The confirmation waited behind it. Only a test has forced this; three restarts did not | The sequence is set before the row is locked |
 | A dump is restored into the run from which it came | It took writes | A run's mark includes the sequence's own number, which a dump changes. The write guard has that as a constant |
 
-"Any control node" was wrong too. It has to read the state afresh, which takes a majority, and without that it could confirm a backup after a cutover that it had missed.
+**Copies within one run.** `CREATE DATABASE … TEMPLATE` keeps every number but the database's. We had thought that only a query of `pg_database` in each statement could tell that.
+But `pg_relation_filepath` gives the database's number and the file's from a cache, for a table that is named by its number, and so needs no rights. It is null after a dump. Both guards now compare that path.
+The read guard finds a dumped table's new number through its statistics object, which keeps the old one in its name. It passes a restore's own session, which it knows by two settings that every dump begins with. The locks would show the check of a foreign key, but not the filling of a materialized view.
+In one run of `BenchmarkGuards` on a busy machine, the guards' cost went from 1.8 to 2.8 µs for a prepared write, from 2.4 to 2.8 for a planned read, and from 7.4 to 6.3 for a planned write.
 
-**What is left.** A backup from before `start` or before the upgrade has no such guards. A copy by `CREATE DATABASE … TEMPLATE` keeps every number, and only a query of `pg_database` in each statement would tell it.
-`COPY … TO` meets no guard. The read guard passes a table from a dump, and a server in recovery.
+A dump of the schema alone had guards and no fence, so nothing could confirm it. It has no run either, and now passes (`TestDumpOfTheSchemaAloneNeedsNoConfirmation`).
+
+**Why it takes a majority.** Every control node confirms, but reads the state afresh first. None of these was built.
+
+| To confirm without a majority | Why not |
+|---|---|
+| Go by the node's last state | It confirms a backup after a cutover that it has missed |
+| Also ask the target whether it is closed | Both sides can be restored to one instant. A node that was cut off since before the cutover then sees exactly what it would after a loss of power. A deposed primary of MongoDB says the same |
+| Tell a restart from a restore | A copy of the volume is a crash, byte for byte |
+| Have a cutover wait for every control node, so that any one knows | No switch could be made while one is down, and a node that comes back with an old disk would not know |
+
+**What is left** is in the limits.
+
+- A backup from before `start` or before the upgrade has no such guards, and nothing that we do later is in it.
+- A backup in recovery is a standby that is behind. To refuse a standby that does not stream would shut every standby whenever its primary is down.
+- `COPY … TO` checks a right and row security, and runs nothing. These were run on PostgreSQL 18:
+
+| Try | It refused the unconfirmed `COPY`, and |
+|---|---|
+| Row security on the live tables, with the read guard as its policy | On the live side `COPY FROM` failed with `0A000`, and a dump's `COPY` with `42501` |
+| A login trigger that waits for the confirmation | It refused the whole login, so tables outside the migration were shut too. It needs PostgreSQL 17, and [only a superuser can restore a dump that has it](the-owners-backup-stopped.md) |

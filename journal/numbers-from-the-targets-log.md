@@ -55,7 +55,10 @@ The file got no way to tie a sequence to a column: `OWNED BY` or a default does 
 - It also moved when `repair` or `recopy` had to write such a row to PostgreSQL again. To take no marks from those writes would give out used numbers, since after a lost log only they bring the new rows.
   So just after a cutover one index read for each table records the highest 100,000 keys that are ahead of its sequence, and a repair marks none of those (`TestRepairOfAnImportedRowMovesNoSequence`). That covers a rising integer that leads the key.
   Any other column is read once after the cutover, page by page, for a quarter of a second in each rehearsal. If PostgreSQL loses a row before its turn has come, a repair can still leave a gap (`TestRowThatIsLostBeforeItsTableIsReadMovesNoSequence`).
-  To have the repair wait for the read would not help, since the row has gone by then. Nor can a repair under an unbroken log mark nothing: it may write a new row before replay does, which then takes the number for an old one.
+  To have the repair wait for the read would not help, since the row has gone by then. We thought that a repair may write a new row before replay does. It cannot, since it waits until its lane has passed its read.
+  So repairs that mark nothing were tried. That ended the gap, and gave a number twice: a collection that is renamed into a table's place brings rows that no entry of the log has (`TestNumbersThatOnlyARepairWritesAreNotGivenAgain`). By reading, so does a document that at first fits no row.
+  To mark only after such events would need a complete list of them, and one that is missed costs a duplicate, where today's rule costs a gap.
+  To read the columns before the cutover would put a scan of every such table on the live source, and still miss a row that is imported after its page was read.
   To note the numbers in the copy and in replay would close that too, and was not built. Each worker would have to read the sequences as it goes, and write users' numbers to the live source.
 - A number that only a lost part of the target's log had, and whose row is gone, is known only to the application. A collection's record ids were tried as evidence. They count the inserts, but were the same after a lost insert of 2 as after one of 900, so skipping that many would be a guess.
   So a recopy that meets a lost log needs `--highest` for each sequence (`TestNumberThatOnlyALostLogHadIsNotGivenAgain`). To ask at the rollback would hold that up when it is most wanted.

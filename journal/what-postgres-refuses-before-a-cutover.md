@@ -14,6 +14,10 @@ Without them a `GRANT`, a new partition or a table that was made again opened a 
 
 The code that mends a closed side by looks stays, since an earlier release may have closed one without the triggers. `event_triggers = off` is the same gap by another way, and blocks too.
 
+Such a side stays as it was until an administrator runs the script, which is a limit. A refusal cannot help, since the harm comes from the owner's statement and not from a command of ours.
+The last design left was to give the closed tables to the migration's user. On PostgreSQL 18 that refused the former owner's `GRANT`, and also its `ALTER TABLE`, which the way back promises to follow.
+And an application that owns its database still dropped the table, made it anew and inserted a row.
+
 ## A table that a restore gives another owner
 
 The migration's user can change nothing about it, so it stayed open until somebody ran the `GRANT` in `status`. The administrator's schema now has a second function.
@@ -21,6 +25,7 @@ The migration's user can change nothing about it, so it stayed open until somebo
 | What the function could do | Why not, or why |
 |---|---|
 | Grant the owner's role | It would hand out any role that owns a table, and `pg_restore --no-owner` makes that a superuser |
+| Give the table to the migration's user | The function cannot tell a moved table from any other without trusting that user, who could then take and read every table |
 | Add the guards | A table with a finished wave's guard counts as closed, so it would never have got the rest. `COPY … TO` would have passed |
 | **Revoke** | Chosen. It can give nobody anything, and the record of withheld rights already knows how to give them back |
 
