@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -32,11 +33,14 @@ func resolve(n *yaml.Node) *yaml.Node { return cmp.Or(n.Alias, n) }
 
 func isNull(n *yaml.Node) bool { return n.Kind == yaml.ScalarNode && n.ShortTag() == "!!null" }
 
-var plainName = regexp.MustCompile(`^[\pL_<][\pL\pN_ .<-]{0,63}$`)
+// plainName leaves the length to its caller: with a count, compiling it would take a quarter of every command's start.
+var plainName = regexp.MustCompile(`^[\pL_<][\pL\pN_ .<-]*$`)
+
+const longestPlainName = 64
 
 // showKey quotes a key, unless it may be a piece of a URL that YAML cut at a comma.
 func showKey(key, value *yaml.Node) string {
-	if !plainName.MatchString(key.Value) || isNull(value) {
+	if !plainName.MatchString(key.Value) || utf8.RuneCountInString(key.Value) > longestPlainName || isNull(value) {
 		return "at column " + strconv.Itoa(key.Column)
 	}
 	return strconv.Quote(key.Value)
