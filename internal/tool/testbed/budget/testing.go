@@ -15,7 +15,7 @@ import (
 )
 
 // Attribute is the key under which a test reports its cores, the seconds for which it waited for them and held
-// them, and how many of those that it ran on were busy.
+// them, and how many of those that it ran on were busy and how many the host took.
 const Attribute = "budget"
 
 var (
@@ -95,13 +95,14 @@ func hold(t testing.TB, count float64) (Cores, error) {
 	if err != nil {
 		return nil, err
 	}
-	began, stop := time.Now(), watchUsage(cores)
+	began, stop := time.Now(), WatchUse(cores)
 	t.Cleanup(func() {
-		notes, busy := stop()
+		use, held := stop(), time.Since(began).Seconds()
 		release()
-		t.Attr(Attribute, fmt.Sprintf("%g %.1f %.1f %.1f", Machine().Held(count), began.Sub(asked).Seconds(), time.Since(began).Seconds(), busy))
+		t.Attr(Attribute, fmt.Sprintf("%g %.1f %.1f %.1f %.1f", Machine().Held(count), began.Sub(asked).Seconds(), held, use.Busy, use.Stolen))
 		if t.Failed() {
-			keep(t, notes)
+			t.Logf("of its cores %v, %.1f were busy and the host took %.1f. They were full for %d of %.0f s", cores, use.Busy, use.Stolen, use.fullSeconds, held)
+			keep(t, use.notes)
 		}
 	})
 	return cores, nil

@@ -13,8 +13,20 @@ import (
 // usage has the kernel's counters, in seconds. The first two are of some cores, and the others of the machine.
 type usage struct{ busy, stolen, cpuPressure, diskPressure float64 }
 
-// watchUsage notes each second how busy the cores are. stop returns the notes, and how many were busy on average.
-func watchUsage(cores Cores) (stop func() (notes string, busy float64)) {
+// fullAt is the part of the cores, busy or taken by the host, at which threads queue for them.
+const fullAt = 0.9
+
+// Use is how some cores fared for a while.
+type Use struct {
+	// Busy and Stolen are the mean numbers of cores that computed, and that the host kept from a virtual machine.
+	Busy, Stolen float64
+	fullSeconds  int
+	// notes has a line for each second.
+	notes string
+}
+
+// WatchUse notes each second how busy the cores are, or all if none is given, until stop is called.
+func WatchUse(cores Cores) (stop func() Use) {
 	if len(cores) == 0 {
 		cores = allowed
 	}
@@ -24,6 +36,7 @@ func watchUsage(cores Cores) (stop func() (notes string, busy float64)) {
 	began, first := time.Now(), readUsage(cores)
 	ctx, cancel := context.WithCancel(context.Background())
 	var watching sync.WaitGroup
+	var full int
 	watching.Go(func() {
 		for then, before := began, first; retry.Sleep(ctx, time.Second) == nil; {
 			now, u := time.Now(), readUsage(cores)
@@ -31,12 +44,16 @@ func watchUsage(cores Cores) (stop func() (notes string, busy float64)) {
 			fmt.Fprintf(&notes, "%s busy=%.2f stolen=%.2f cpu=%.2f disk=%.2f\n", now.UTC().Format(time.TimeOnly),
 				(u.busy-before.busy)/seconds, (u.stolen-before.stolen)/seconds,
 				(u.cpuPressure-before.cpuPressure)/seconds, (u.diskPressure-before.diskPressure)/seconds)
+			if u.busy+u.stolen-before.busy-before.stolen > fullAt*seconds*float64(len(cores)) {
+				full++
+			}
 			then, before = now, u
 		}
 	})
-	return func() (string, float64) {
+	return func() Use {
 		cancel()
 		watching.Wait()
-		return notes.String(), (readUsage(cores).busy - first.busy) / time.Since(began).Seconds()
+		last, seconds := readUsage(cores), time.Since(began).Seconds()
+		return Use{(last.busy - first.busy) / seconds, (last.stolen - first.stolen) / seconds, full, notes.String()}
 	}
 }

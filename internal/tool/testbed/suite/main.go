@@ -97,7 +97,7 @@ func run(ctx context.Context) error {
 		})
 	}
 	running.Wait()
-	fmt.Println("\nThe load average, minute by minute:", strings.Join(load(), " "))
+	fmt.Printf("\n%s\n", load())
 	if !summarize(os.Stdout, results, time.Since(began), budget.Machine().Cores()) {
 		return errors.New("some tests failed")
 	}
@@ -131,22 +131,25 @@ func prepare(ctx context.Context) (jobs []job, err error) {
 	return jobs, err
 }
 
-// watchLoad notes the load average every minute, where the system shows it, until stop is called.
-func watchLoad() (stop func() []string) {
-	var averages []string
+// watchLoad notes every minute how the machine fares, where the system shows it. stop returns the notes.
+func watchLoad() (stop func() string) {
+	load, busy, stolen := "The load average, minute by minute:", "Cores busy:", "Cores that the host took:"
 	ctx, cancel := context.WithCancel(context.Background())
 	var watching sync.WaitGroup
 	watching.Go(func() {
-		for retry.Sleep(ctx, time.Minute) == nil {
+		for ctx.Err() == nil {
+			endMinute := budget.WatchUse(nil)
+			_ = retry.Sleep(ctx, time.Minute) // The last is cut short.
+			use := endMinute()
 			text, _ := os.ReadFile("/proc/loadavg")
 			whole, _, _ := strings.Cut(string(text), ".")
-			averages = append(averages, whole)
+			load, busy, stolen = load+" "+whole, fmt.Sprintf("%s %.0f", busy, use.Busy), fmt.Sprintf("%s %.0f", stolen, use.Stolen)
 		}
 	})
-	return func() []string {
+	return func() string {
 		cancel()
 		watching.Wait()
-		return averages
+		return strings.Join([]string{load, busy, stolen}, "\n")
 	}
 }
 

@@ -27,8 +27,8 @@ type test struct {
 	name, verdict string
 	output        []string
 	printed       bool
-	// cores, waited, held and busy are what it reported, if it was admitted.
-	cores, waited, held, busy float64
+	// These are what it reported, if it was admitted.
+	cores, waited, held, busy, stolen float64
 }
 
 // result is how a job went. Its exit status alone decides whether it passed.
@@ -57,7 +57,7 @@ func (r *result) read(output io.Reader, w io.Writer) {
 		case event.Output != "" && !strings.HasPrefix(event.Output, "=== "):
 			t.output = append(t.output, event.Output)
 		case event.Key == budget.Attribute:
-			_, _ = fmt.Sscan(event.Value, &t.cores, &t.waited, &t.held, &t.busy) // The figures are only for the summary.
+			_, _ = fmt.Sscan(event.Value, &t.cores, &t.waited, &t.held, &t.busy, &t.stolen) // The figures are only for the summary.
 		case event.Action == "pass", event.Action == "fail", event.Action == "skip":
 			t.verdict = event.Action
 		}
@@ -108,7 +108,7 @@ func summarize(w io.Writer, results []*result, took time.Duration, cores int) (p
 		for _, t := range r.failures() {
 			fmt.Fprintf(w, "  %s\n", cmp.Or(t.name, "outside any test"))
 			for i, line := range t.output {
-				if line = strings.TrimSpace(line); !strings.HasPrefix(line, "--- FAIL") && (i < failureLines || strings.Contains(line, "the whole logs are in")) {
+				if line = strings.TrimSpace(line); !strings.HasPrefix(line, "--- FAIL") && (i < failureLines || strings.Contains(line, "the whole logs are in") || strings.Contains(line, "of its cores")) {
 					fmt.Fprintf(w, "      %.*s\n", lineLength, line)
 				}
 			}
@@ -134,7 +134,7 @@ func printTimes(w io.Writer, results []*result, took time.Duration, cores int) {
 	fmt.Fprintln(w, "\nThe slowest rigs, without their waits:")
 	slices.SortFunc(admitted, func(a, b *test) int { return cmp.Compare(b.held, a.held) })
 	for _, t := range admitted[:min(len(admitted), slowestListed)] {
-		fmt.Fprintf(w, "%6.0fs on %4.2f cores, %3.1f busy, after %4.0fs  %s\n", t.held, t.cores, t.busy, t.waited, t.name)
+		fmt.Fprintf(w, "%6.0fs on %4.2f cores, %3.1f busy, %3.1f stolen, after %4.0fs  %s\n", t.held, t.cores, t.busy, t.stolen, t.waited, t.name)
 	}
 	fmt.Fprintf(w, "\n%d jobs and %d rigs in %s, for which %.0f%% of %d cores were held.\n",
 		len(results), len(admitted), took.Round(time.Second), 100*total/took.Seconds()/float64(cores), cores)

@@ -11,7 +11,7 @@ import (
 func TestSummaryNamesEveryFailureAndNoPass(t *testing.T) {
 	r := &result{job: job{pkg: "test/realdb"}, err: errors.New("exit status 1"), took: time.Minute}
 	r.read(strings.NewReader(`{"Action":"output","Test":"TestGood","Output":"all is well\n"}
-{"Action":"attr","Test":"TestGood","Key":"budget","Value":"2 7.0 30.0 1.5"}
+{"Action":"attr","Test":"TestGood","Key":"budget","Value":"2 7.0 30.0 1.5 0.3"}
 {"Action":"pass","Test":"TestGood"}
 {"Action":"output","Test":"TestBad","Output":"a row was lost\n"}
 {"Action":"fail","Test":"TestBad"}
@@ -22,7 +22,7 @@ go: a line that is no event
 	if summarize(&summary, []*result{r}, time.Minute, 4) {
 		t.Error("the run passed")
 	}
-	for _, want := range []string{"30s on 2.00 cores, 1.5 busy, after    7s  TestGood", "25% of 4 cores", "TestBad\n      a row was lost", "panic: test timed out", "no event"} {
+	for _, want := range []string{"30s on 2.00 cores, 1.5 busy, 0.3 stolen, after    7s  TestGood", "25% of 4 cores", "TestBad\n      a row was lost", "panic: test timed out", "no event"} {
 		if !strings.Contains(summary.String(), want) {
 			t.Errorf("no %q in:\n%s", want, &summary)
 		}
