@@ -73,12 +73,14 @@ func prepareNow(t *testing.T, s setup) *migration {
 		cores += coresAcrossShards
 	}
 	budget.Admit(t, cores)
-	m := &migration{T: t, fileLines: s.file, mongo: mongotest.New(t, s.mongo)}
-	m.pg, m.target = pgtest.NewWith(t, s.postgres), m.mongo.Database(t)
-	m.sourceURL, m.targetURL = m.pg.URL(pgtest.Migrator), m.target.MigratorURL
-	m.app, m.admin = m.connect(m.target.AppURL), m.connect(m.target.AdminURL)
+	awaitMongo := mongotest.Begin(t, s.mongo)
+	m := &migration{T: t, fileLines: s.file, pg: pgtest.NewWith(t, s.postgres)}
 	m.sql(s.schema)
 	m.cli = clitest.Up(t, slices.Concat([]string{"--source-nodes", "0", "--target-shards", "0", "--workers", "2", "--gateways", "1"}, s.up)...)
+	m.mongo = awaitMongo()
+	m.target = m.mongo.Database(t)
+	m.sourceURL, m.targetURL = m.pg.URL(pgtest.Migrator), m.target.MigratorURL
+	m.app, m.admin = m.connect(m.target.AppURL), m.connect(m.target.AdminURL)
 	return m
 }
 

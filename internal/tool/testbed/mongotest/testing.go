@@ -2,6 +2,7 @@ package mongotest
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,9 +13,13 @@ import (
 // New starts a cluster that stops when the test ends. The test fails if MongoDB is not on PATH.
 func New(t testing.TB, o Options) *Cluster {
 	t.Helper()
+	return Begin(t, o)()
+}
+
+// Begin is New for a test that has other servers to start meanwhile. The result waits for the cluster.
+func Begin(t testing.TB, o Options) (await func() *Cluster) {
+	t.Helper()
 	cores := budget.Admit(t, o.Cores()+float64(min(o.Shards, 1))) // A client that has shards to itself keeps one more busy.
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
 	c, err := newCluster(o)
 	if err != nil {
 		t.Fatal(err)
@@ -22,10 +27,20 @@ func New(t testing.TB, o Options) *Cluster {
 	c.cores = cores
 	t.Cleanup(c.Stop)
 	evidence.Keep(t, "mongodb", c.dir, "*.log")
-	if err := c.start(ctx); err != nil {
-		t.Fatalf("start MongoDB: %v", err)
+	var starting sync.WaitGroup
+	t.Cleanup(starting.Wait)
+	starting.Go(func() {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		err = c.start(ctx)
+	})
+	return func() *Cluster {
+		t.Helper()
+		if starting.Wait(); err != nil {
+			t.Fatalf("start MongoDB: %v", err)
+		}
+		return c
 	}
-	return c
 }
 
 // Database is NewDatabase for a test.
