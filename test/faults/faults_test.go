@@ -17,6 +17,17 @@ import (
 	"github.com/tidemark/tidemark/test/faults/history"
 )
 
+// drillVariable has the tests' program run as the command, so that no drill holds its cores while that is built.
+const drillVariable = "TIDEMARK_TEST_DRILL"
+
+func TestMain(m *testing.M) {
+	if os.Getenv(drillVariable) != "" {
+		main()
+		return
+	}
+	clitest.Main(m)
+}
+
 // runDrill runs this program on the tests' build of Tidemark, and returns the record of a run that passed.
 func runDrill(t *testing.T, cores float64, args ...string) *history.History {
 	t.Helper()
@@ -35,7 +46,9 @@ func runDrillBut(t *testing.T, cores float64, left []string, args ...string) (h 
 	}
 	t.Cleanup(func() { _ = os.RemoveAll(dir) }) // The nodes' disks are too large to keep.
 	evidence.Keep(t, "drill", dir, "*.log", "*/*log", "*/record.jsonl", "*/*/node.log")
-	output, err := exec.CommandContext(t.Context(), "go", slices.Concat([]string{"run", "."}, args, []string{"-dir", dir, "-binary", clitest.Binary})...).CombinedOutput()
+	drill := exec.CommandContext(t.Context(), os.Args[0], slices.Concat(args, []string{"-dir", dir, "-binary", clitest.Binary})...)
+	drill.Env = append(os.Environ(), drillVariable+"=1")
+	output, err := drill.CombinedOutput()
 	h, unread := history.Read(recordIn(filepath.Join(dir, "seed-1")))
 	if unread == nil {
 		found := h.Check()
@@ -144,7 +157,7 @@ func TestSwitchThatLosesTheConfigPrimaryKeepsPaymentsGoing(t *testing.T) {
 
 func TestShortRunWithALateCommitAndASchemaChange(t *testing.T) {
 	t.Parallel()
-	h := runDrill(t, 5, shortRun("-members", "1", "-switches", "1", "-only", "kill gateway", "-scene", "schema-change", "-scene", "late-commit")...)
+	h := runDrill(t, 7, shortRun("-members", "1", "-switches", "1", "-only", "kill gateway", "-scene", "schema-change", "-scene", "late-commit")...)
 	wantFault(t, h, "pause", node.Control, "schema change")
 	wantFault(t, h, "late commit", primary, "rollback")
 }

@@ -16,7 +16,7 @@ func TestMigrationThatAnEarlierProgramBeganGoesOnToTheEnd(t *testing.T) {
 	}{
 		"built-in":    {3, []string{"-built-in"}},
 		"replica set": {4, []string{"-shards", "0", "-members", "1"}},
-		"sharded":     {7, []string{"-shards", "2", "-members", "1"}},
+		"sharded":     {10, []string{"-shards", "2", "-members", "1"}},
 	}
 	for age, binary := range clitest.EarlierPrograms(t) {
 		moments := map[string][]string{"mid-copy": nil, "after a cutover": {"-after-cutover"}}

@@ -19,8 +19,6 @@ import (
 
 const accounts = 32
 
-func TestMain(m *testing.M) { clitest.Main(m) }
-
 // story is a ready migration of accounts that all hold the same balance.
 type story struct {
 	*clitest.Cluster
