@@ -2,12 +2,14 @@ package fence
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/readpref"
 
+	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 )
@@ -32,7 +34,12 @@ func (s *Keeper) RefuseStaleConfig(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, CatchUpTime)
 	defer cancel()
 	err = store.InParallel(ctx, make([]struct{}, configReads), func(ctx context.Context, _ struct{}) error {
-		return s.AwaitConfig(ctx, now, readpref.SecondaryPreferred())
+		// A router that itself waits for that secondary is cut off, which is no answer.
+		return retry.Until(ctx, func() (bool, error) {
+			err := s.AwaitConfig(ctx, now, readpref.SecondaryPreferred())
+			reply, _ := errors.AsType[mongo.CommandError](err) // The driver's own have no code.
+			return err == nil || reply.Code != 0, err
+		})
 	})
 	if mongo.IsTimeout(err) {
 		return fmt.Errorf("%w: %w", call.ErrStaleConfig, err)
