@@ -15,7 +15,7 @@ func TestMigrationThatAnEarlierProgramBeganGoesOnToTheEnd(t *testing.T) {
 		flags []string
 	}{
 		"built-in":    {3, []string{"-built-in"}},
-		"replica set": {4, []string{"-shards", "0", "-members", "1"}},
+		"replica set": {5, []string{"-shards", "0", "-members", "1"}},
 		"sharded":     {10, []string{"-shards", "2", "-members", "1"}},
 	}
 	for age, binary := range clitest.EarlierPrograms(t) {
