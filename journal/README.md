@@ -154,6 +154,7 @@ Each entry is one design decision, with the options, their numbers and the choic
 
 - [One budget of cores admits the tests' rigs](one-budget-of-cores.md)
 - [Each rig gets cores of its own](cores-of-its-own.md)
+- [A drill got four of its seven cores](a-drill-that-got-four-of-its-seven-cores.md)
 - [The PostgreSQL and MongoDB connectors against their servers](connector-review.md)
 - [What the fault tests found](fault-tests.md)
 - [A first use, from the manual alone](first-use.md)
