@@ -52,7 +52,7 @@ Exit codes: 0 done, 1 refused or failed (drift included), 2 wrong usage,
 	addSection(root, "Run a migration:",
 		startCommand(), statusCommand(), waitCommand(), verifyCommand(), repairCommand(), keptCommand(), strandedCommand(), setAsideCommand(), dismissCommand(),
 		cutoverCommand(), rollbackCommand(), finishCommand(), abortCommand(),
-		pauseCommand(), resumeCommand(), throttleCommand(), recopyCommand(), waiveCommand(), leaveCommand(), acceptLossCommand(), passwordsCommand(), historyCommand())
+		pauseCommand(), resumeCommand(), throttleCommand(), recopyCommand(), waiveCommand(), leaveCommand(), allowCommand(), acceptLossCommand(), passwordsCommand(), historyCommand())
 	addSection(root, "Run a cluster:",
 		upCommand(), downCommand(), nodeCommand(), credentialsCommand(), engineCommand())
 	completeFolders(root)

@@ -14,7 +14,6 @@ import (
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
-	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -43,17 +42,6 @@ func gatewayFenced(t *testing.T) *fixture {
 	f.config.GatewayFence = true
 	f.side = f.open()
 	return f
-}
-
-func TestGatewayAsFenceKeepsToTheApplicationsRights(t *testing.T) {
-	t.Parallel()
-	f := gatewayFenced(t)
-	f.run(f.admin, "updateUser", mongotest.AppUser, "roles", bson.A{"read"})
-	verdict := errAcknowledged
-	if err := f.live().execute(f.op(record.Put, 1, account(1, 0, "x"))).Err; err != nil {
-		verdict = store.IgnoringErr(err, side.ErrForbidden)
-	}
-	knownbug.Expect(t, "under `fence: gateway` no user's rights bound the gateway", acknowledged, verdict)
 }
 
 func TestApplicationCannotReadAnAbortedCopy(t *testing.T) {

@@ -45,11 +45,13 @@ type Plan struct {
 	TargetPlace string `json:"target_place,omitempty"`
 	// Stayed names the tables that the source lacks, and whose collections a live target has kept for plain drivers.
 	Stayed []string `json:"stayed,omitempty"`
+	// Bans bound the gateways on the target. They come from the source for the tables that move under `fence: gateway`, and pass from wave to wave.
+	Bans side.Bans `json:"bans,omitempty"`
 	// Quiet has the latest run of revisions that the sides do not hear of.
 	Quiet QuietRevisions `json:"quiet,omitzero"`
 }
 
-// QuietRevisions changed only passwords, or what the proof covers. A record that loses them is not behind, since it will compare those rows again.
+// QuietRevisions changed only passwords, rights, or what the proof covers. A record that loses them is not behind, since it will compare those rows again.
 type QuietRevisions struct {
 	After   uint64 `json:"after"`
 	Through uint64 `json:"through"`

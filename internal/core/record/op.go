@@ -21,6 +21,9 @@ const (
 	Expect               // fail unless the row is this one; only a source takes it, in a transaction that writes, and no gateway does
 )
 
+// OpNames has, in the order of OpKind, those that an application can ask for.
+var OpNames = []string{"get", "put", "insert", "update", "add", "delete"}
+
 // Op is one step of an application's transaction.
 type Op struct {
 	Kind  OpKind

@@ -32,6 +32,7 @@ type TableFencer interface {
 	// Partitions lists the parts of tables that are tables themselves. Such a part is always on its table's side.
 	Partitions(ctx context.Context) ([]Partition, error)
 	// Bans says, in any role, what the application's users could not do to the migration's tables if the side were live.
+	// It names each of those tables and users that exists.
 	Bans(ctx context.Context) (Bans, error)
 	// ReaderGrants returns the statements without which Config.Readers lose some of the tables when Config.Migration finishes.
 	ReaderGrants(ctx context.Context) ([]string, error)

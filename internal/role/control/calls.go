@@ -45,6 +45,7 @@ var endpoints = []endpoint{
 	byLeader(api.Adjust, transport.Operator, whole, (*leader.Leader).Adjust),
 	byLeader(api.Recopy, transport.Operator, whole, (*leader.Leader).Recopy),
 	byLeader(api.Waive, transport.Operator, follower, (*schema.Follower).Waive),
+	byLeader(api.Allow, transport.Operator, follower, (*schema.Follower).Allow),
 	byLeader(api.Leave, transport.Operator, switcher, (*switches.Switcher).Leave),
 	byLeader(api.Finish, transport.Operator, whole, (*leader.Leader).Finish),
 	byLeader(api.TryFinish, transport.Operator, whole, (*leader.Leader).TryFinish),

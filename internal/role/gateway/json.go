@@ -7,11 +7,9 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/base/wire"
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/record/jsontext"
 )
-
-// opNames is in the order of record.OpKind.
-var opNames = []string{"get", "put", "insert", "update", "add", "delete"}
 
 // requestOfJSON recasts the body of POST /v1/txn in the binary form, so that
 // both forms meet the same checks. Values stay JSON until their columns are known.
@@ -86,14 +84,14 @@ func appendOpOfJSON(m wire.Message, object []byte) (wire.Message, error) {
 	if err := fields(object, opFields, given[:]); err != nil {
 		return nil, err
 	}
-	kind, table, key, values := slices.Index(opNames, text(given[0])), text(given[1]), given[2], given[3]
+	kind, table, key, values := slices.Index(record.OpNames, text(given[0])), text(given[1]), given[2], given[3]
 	by := text(given[4])
 	switch {
 	case kind < 0:
-		return nil, fmt.Errorf(`needs "op", one of %q`, opNames)
+		return nil, fmt.Errorf(`needs "op", one of %q`, record.OpNames)
 	case table == "":
 		return nil, errors.New(`needs "table", a string`)
-	case given[4] != nil && (by == "" || opNames[kind] != "get"):
+	case given[4] != nil && (by == "" || record.OpNames[kind] != "get"):
 		return nil, errors.New(`may have "by" only if it is a get, as the name of a uniqueness rule`)
 	case key == nil || key[0] != '[':
 		return nil, errors.New(`needs "key", an array with a value for each key column`)

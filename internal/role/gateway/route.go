@@ -36,7 +36,6 @@ type view struct {
 	aborted []*aborted
 	// left serves those of them that have left this migration. They have its users, so its source can serve them too.
 	left *backend
-	bans atomic.Pointer[side.Bans]
 }
 
 // table returns the table of that name which the view serves, or nil.
@@ -224,7 +223,6 @@ func (g *gateway) newView(ctx context.Context, route api.Route, p *plan.Plan, ol
 	}
 	g.addMoved(v)
 	g.addAborted(v, old)
-	g.followBans(v, old)
 	v.live.Store(v.sides[route.Live])
 	ctx, cancel := context.WithTimeout(ctx, swapWait)
 	defer cancel()

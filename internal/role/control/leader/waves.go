@@ -42,6 +42,13 @@ func (l *Leader) followWaves(ctx context.Context, p *plan.Plan, state *plan.Stat
 	if err == nil {
 		err = l.noteClosedElsewhere(ctx, p, latest, state)
 	}
+	p.Bans = side.Bans{}
+	own := record.Names(record.WithEmbedded(p.Tables))
+	for _, name := range p.MovedNames() {
+		if users, bound := latest.Bans[name]; bound && !slices.Contains(own, name) {
+			p.Bans[name] = users
+		}
+	}
 	return append(warnings, problems...), err
 }
 

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -42,6 +43,9 @@ func (f *Follower) RefuseFinish(ctx context.Context) error {
 			return fmt.Errorf("follow the change to table %q: %w", names[0], err)
 		}
 		return migration.ErrOvertaken
+	}
+	if changed, err := f.followRights(ctx); changed || err != nil {
+		return cmp.Or(err, migration.ErrOvertaken)
 	}
 	l, err := f.followLate(ctx)
 	var reasons []string

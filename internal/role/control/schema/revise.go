@@ -152,6 +152,9 @@ func (f *Follower) reshape(ctx context.Context, now schedule.Situation, r migrat
 			}
 		}
 	}
+	if revised.Bans, err = bansOf(ctx, sides); err != nil {
+		return nil, err
+	}
 	if onlyCovers(now, r) {
 		revised.KeepNextQuiet()
 	}

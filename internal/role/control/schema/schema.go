@@ -187,7 +187,9 @@ func (f *Follower) Inspect(ctx context.Context, now schedule.Situation) error {
 	if f.term.Latest().PlanRevision != now.State.PlanRevision { // these sides are being closed
 		return err
 	}
-	return errors.Join(err, f.inspectCollections(ctx, now))
+	err = errors.Join(err, f.inspectCollections(ctx, now))
+	_, unread := f.followRights(ctx)
+	return errors.Join(err, unread)
 }
 
 // withLostRevisions has a revision that changes nothing make a new plan all the same.
