@@ -14,9 +14,10 @@ func abortCommand() *cobra.Command {
 	command := verb("abort", `Give up the migration, with the source live.
 
 After a cutover, roll back first. Removes what Tidemark made in both databases,
-except the fence that keeps the target closed. It drops the copy on MongoDB, and
-refuses if the source has lost data, until that loss is accepted by name. Rows that
-are known to differ are first kept, for tidemark kept to print.`, func(ctx context.Context, s cli.Session) error {
+except the fence that keeps the target closed. It compares a small copy on MongoDB
+with the source, keeps the rows that differ for tidemark kept to print, and drops it.
+Any other copy stays under a new name, until you drop it. It refuses if the source
+has lost data, until that loss is accepted by name.`, func(ctx context.Context, s cli.Session) error {
 		report, err := api.Abort.Do(ctx, s.Control, request)
 		if err != nil {
 			return err
@@ -24,6 +25,9 @@ are known to differ are first kept, for tidemark kept to print.`, func(ctx conte
 		done := "Aborted. The source is live, and the target stays closed."
 		if report.TargetLeft {
 			done += " It could not be cleaned up; until the next start, the cluster does that if it comes back."
+		}
+		if report.CopyKept != "" {
+			done += " Its copy is kept, since it may have rows that the source lacks: " + report.CopyKept + "."
 		}
 		return s.Done(done)
 	})

@@ -129,11 +129,32 @@ func TestAbortKeepsARowThatTheSourceLostUnnoticed(t *testing.T) {
 	m := migrate(t, setup{schema: acct})
 	m.cli.Ready()
 	m.cli.Must("pause") // no sweep runs
-	m.unlogged("DELETE FROM acct WHERE id = 1")
+	m.unlogged("DELETE FROM acct WHERE id = 1; UPDATE acct SET bal = -1 WHERE id = 2")
 	m.cli.Must("abort")
-	var verdict error
-	if len(m.kept()) == 0 && m.countInCopies(bson.M{"_id": 1}) == 0 {
-		verdict = errors.New("the row is nowhere")
+	if kept := m.kept(); !slices.Equal(kept, []string{`target acct {"id":1,"bal":0,"note":"x"}`, `target acct {"id":2,"bal":0,"note":"x"}`}) {
+		t.Errorf("kept %.300q", kept)
 	}
-	knownbug.Expect(t, "abort drops the copy of a row whose silent loss no sweep has found", "nowhere", verdict)
+	if left := m.countInCopies(bson.M{}); left > 0 {
+		t.Errorf("%d documents are left", left)
+	}
+}
+
+func TestCopyThatIsTooLargeToCompareOutlastsAbortsAndStarts(t *testing.T) {
+	m := migrate(t, setup{schema: acct + "UPDATE acct SET note = repeat('x', 1 << 20) WHERE id > 935"})
+	m.cli.Ready()
+	m.cli.Must("pause")
+	m.unlogged("DELETE FROM acct WHERE id = 1")
+	if output := m.cli.Must("abort"); !strings.Contains(output, "copy is kept") {
+		t.Errorf("abort printed: %s", output)
+	}
+	m.sql("UPDATE acct SET note = 'x'")
+	if output := m.cli.Must("check", "-f", m.file()); !strings.Contains(output, "a copy that an abort has kept") {
+		t.Errorf("check printed: %s", output)
+	}
+	m.start()
+	m.cli.Ready()
+	m.cli.Must("abort")
+	if left, lost := m.countInCopies(bson.M{}), m.countInCopies(bson.M{"_id": 1}); left != 1000 || lost != 1 {
+		t.Errorf("%d documents are left, and %d of the lost row; want the first copy alone", left, lost)
+	}
 }

@@ -123,7 +123,7 @@ func abortedCopyAwaitsItsWave(t *testing.T, c *mongotest.Cluster) {
 	f.wantShelved(shape.AbortedShelf, 1)
 
 	f.nextWave("third", accountsTable).copying().copied().wantRows()
-	f.wantShelved(shape.AbortedShelf, 0)
+	f.wantShelved(shape.AbortedShelf, 1)
 	f.wantAccess("in its own wave", entrances, access.None)
 	f.wantRatesWritable(entrances)
 	f.moveFence(side.Sealed, side.Live)

@@ -73,12 +73,19 @@ func (s *Side) keptWarnings(ctx context.Context) ([]side.Problem, error) {
 	catalog, err := s.Catalog(ctx)
 	var warnings []side.Problem
 	for _, name := range slices.Sorted(maps.Keys(catalog)) {
-		if strings.HasPrefix(name, string(shape.KeptShelf)) {
-			warnings = append(warnings, side.Problem{
-				Text: fmt.Sprintf("collection %q was renamed to make room for a copy or as its table left a migration, and may hold documents that exist nowhere else", name),
-				Fix:  fmt.Sprintf("take from it what you need, and run %s.getCollection(%q).drop()", s.ShellDB(), name), Warning: true,
-			})
+		var what string
+		switch {
+		case strings.HasPrefix(name, string(shape.KeptShelf)):
+			what = "was renamed to make room for a copy or as its table left a migration"
+		case strings.HasPrefix(name, string(shape.AbortedShelf)):
+			what = "is a copy that an abort has kept, can be read by any user with rights to the whole database"
+		default:
+			continue
 		}
+		warnings = append(warnings, side.Problem{
+			Text: fmt.Sprintf("collection %q %s, and may hold documents that exist nowhere else", name, what),
+			Fix:  fmt.Sprintf("take from it what you need, and run %s.getCollection(%q).drop()", s.ShellDB(), name), Warning: true,
+		})
 	}
 	return warnings, err
 }

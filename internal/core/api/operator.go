@@ -80,6 +80,8 @@ type AbortRequest struct {
 type AbortReport struct {
 	// TargetLeft says that the target could not be cleaned up.
 	TargetLeft bool `json:"target_left,omitempty"`
+	// CopyKept says why the target's copy could not be dropped.
+	CopyKept string `json:"copy_kept,omitempty"`
 }
 
 // CheckReport lists what stands in a migration's way, and estimates it.

@@ -10,7 +10,7 @@ import (
 func (c *checker) arrange(ctx context.Context, target side.Side) error {
 	arranger := target.As.Arranger
 	for _, t := range c.plan.Tables {
-		if t.Embeds() && builtInTarget(c.plan.File) {
+		if t.Embeds() && c.plan.File.Target.BuiltIn() {
 			c.Problems = append(c.Problems, side.Problem{Table: t.Name, Text: "the built-in document store takes no embedded tables", Fix: "remove each embed from the mapping"})
 		}
 		if t.Claimed && target.As.Claimer == nil {

@@ -21,7 +21,7 @@ const (
 
 // Proposals returns the embeddings that the foreign keys and the sizes of some unembedded tables suggest. Parents come first.
 func Proposals(ctx context.Context, open side.Opener, file spec.File, tables []*record.Table) ([]spec.Proposal, error) {
-	if !slices.ContainsFunc(tables, func(t *record.Table) bool { return len(t.References) > 0 }) || builtInTarget(file) {
+	if !slices.ContainsFunc(tables, func(t *record.Table) bool { return len(t.References) > 0 }) || file.Target.BuiltIn() {
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)

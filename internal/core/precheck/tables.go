@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/plan"
@@ -40,7 +39,7 @@ func Tables(ctx context.Context, source side.Side, file spec.File, planned ...*r
 	for _, t := range tables {
 		t.DrawnKey = t.Excludes() && slices.ContainsFunc(t.Key, func(i int) bool { return t.Columns[i].Volatile })
 	}
-	if builtInTarget(file) {
+	if file.Target.BuiltIn() {
 		for _, t := range tables {
 			t.GiveUpChecks() // it has no validators
 		}
@@ -50,9 +49,6 @@ func Tables(ctx context.Context, source side.Side, file spec.File, planned ...*r
 	answerForChildren(roots)
 	return slices.DeleteFunc(roots, func(t *record.Table) bool { return ProblemOf(problems, t.Name) != nil }), problems, nil
 }
-
-// builtInTarget goes by the URL, which is all that init knows of the target.
-func builtInTarget(file spec.File) bool { return strings.HasPrefix(file.Target.URL, "docstore:") }
 
 // ProblemOf returns the first problem that keeps a table out, if any.
 func ProblemOf(problems []side.Problem, table string) *side.Problem {

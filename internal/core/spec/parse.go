@@ -194,7 +194,7 @@ func (r *reader) endpoint(n *yaml.Node, role string) (e Endpoint) {
 			}
 		},
 	}, "url")
-	if e.Readers != nil && (strings.HasPrefix(e.URL, "rowstore:") || strings.HasPrefix(e.URL, "docstore:")) {
+	if e.Readers != nil && e.BuiltIn() {
 		r.fail(readers, "%s.readers cannot be obeyed, since a built-in engine has no users; remove it, and read that side with `tidemark engine dump`", role)
 	}
 	if slices.ContainsFunc(e.Readers, func(user string) bool { return slices.Contains(e.AppUsers, user) }) {

@@ -3,6 +3,7 @@
 package spec
 
 import (
+	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/core/mapping"
@@ -48,4 +49,9 @@ type Endpoint struct {
 	// strand. It is off because an outage of the source or of replay then stops writes; turn it on where a lost write is worse than a refused one.
 	// See journal/the-spool.md.
 	MaxUnspooled time.Duration `json:"max_unspooled,omitempty"`
+}
+
+// BuiltIn reports whether the side is one of Tidemark's own engines. It is for what must be settled from the file alone, as in init, which opens no target.
+func (e Endpoint) BuiltIn() bool {
+	return strings.HasPrefix(e.URL, "rowstore:") || strings.HasPrefix(e.URL, "docstore:")
 }

@@ -178,7 +178,7 @@ func (e *experiment) stretch(ctx context.Context, kind Stretch) error {
 	if err := group.Wait(); err != nil || idle {
 		return err
 	}
-	if _, err := api.Abort.Do(ctx, e.Control, api.AbortRequest{}); err != nil {
+	if _, err := api.Abort.Do(ctx, e.Control, api.AbortRequest{AcceptLoss: []string{string(side.Source)}}); err != nil {
 		return err
 	}
 	return retry.Sleep(ctx, e.Settle)

@@ -48,7 +48,7 @@ func (s *Keeper) CompleteAbort(ctx context.Context, st *store.State) (err error)
 	if err := s.shaper.Shelve(ctx, st); err != nil {
 		return err
 	}
-	if st, err = note(func(now *store.State) { now.Shelved, now.Left, now.Copies = true, nil, nil }); err != nil || s.Config.GatewayFence {
+	if st, err = note(func(now *store.State) { now.Shelved, now.Left = true, nil }); err != nil || s.Config.GatewayFence {
 		return err
 	}
 	if err := s.Access(st).Release(ctx); err != nil {

@@ -29,11 +29,6 @@ func (s *Receiver) MoveGates(ctx context.Context, _ int, tables []*record.Table,
 		}
 	}
 	err = s.Unblocked(ctx, store.AbandonedAfter, func() error {
-		if to.Step == side.GateWiped {
-			if err := s.shaper.DropShelved(ctx, tables); err != nil {
-				return err
-			}
-		}
 		if to.Step == side.GateWiped && s.Sharded() {
 			if err := s.shaper.Refit(ctx, tables, started); err != nil {
 				return err

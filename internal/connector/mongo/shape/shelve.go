@@ -20,7 +20,7 @@ import (
 type Shelf string
 
 const (
-	// AbortedShelf has the copies that are known to be Tidemark's. The abort drops those that are spent, and the next copy of their table the rest.
+	// AbortedShelf has the copies that are known to be Tidemark's. The abort drops those that are spent, and only the operator the rest.
 	AbortedShelf Shelf = mapping.ReservedPrefix + "_aborted."
 	// KeptShelf has the collections that may hold someone else's documents. Only the operator drops them.
 	KeptShelf Shelf = mapping.ReservedPrefix + "_kept."
@@ -53,9 +53,9 @@ func (on Shelf) Holding(catalog map[string]store.CatalogEntry, name string) (she
 	return shelved
 }
 
-// copyOf returns the entry of state.Copies for the collection that has a name now.
-func copyOf(catalog map[string]store.CatalogEntry, name string) string {
-	return fmt.Sprintf("%x/%s", catalog[name].Info.UUID.Data, name)
+// copyNamed returns the entry of State.Copies for a collection that had a name at its abort.
+func copyNamed(c store.CatalogEntry, name string) string {
+	return fmt.Sprintf("%x/%s", c.Info.UUID.Data, name)
 }
 
 func nameOfCopy(noted string) string {
@@ -72,7 +72,7 @@ func (s *Shaper) NoteCopies(st *store.State, catalog map[string]store.CatalogEnt
 	st.Copies = slices.DeleteFunc(st.Copies, func(noted string) bool { return !slices.Contains(st.Left, nameOfCopy(noted)) })
 	for _, name := range st.Collections {
 		if s.Tables[name] != nil {
-			st.Copies = append(st.Copies, copyOf(catalog, name))
+			st.Copies = append(st.Copies, copyNamed(catalog[name], name))
 		}
 	}
 }
@@ -92,7 +92,7 @@ func Unshelved(st *store.State) []string {
 // shelfFor says where the collection that has one of those names belongs, or nothing if it is someone else's and stays.
 func shelfFor(st *store.State, catalog map[string]store.CatalogEntry, name string) Shelf {
 	noted := slices.IndexFunc(st.Copies, func(noted string) bool { return nameOfCopy(noted) == name })
-	same := noted >= 0 && st.Copies[noted] == copyOf(catalog, name)
+	same := noted >= 0 && st.Copies[noted] == copyNamed(catalog[name], name)
 	// What a fence has kept closed until now is in no application's use. Of an earlier release's abort, only roles show that.
 	closed := st.Shelving && !slices.Contains(st.Left, name) || len(st.Users) > 0 && noted < 0
 	switch {
@@ -159,41 +159,19 @@ func (s *Shaper) DropSpentCopies(ctx context.Context, st *store.State) error {
 	if err := s.Shelve(ctx, st); err != nil {
 		return err
 	}
-	return s.dropShelvedIf(ctx, s.Config.Tables, func() error {
-		v, err := s.View(ctx)
-		if err == nil && v.Migration != st.Migration {
-			return store.ErrOtherMigration
-		}
-		return err
-	})
-}
-
-// DropShelved drops the aborted copies of tables that are being copied anew.
-func (s *Shaper) DropShelved(ctx context.Context, tables []*record.Table) error {
-	return s.dropShelvedIf(ctx, tables, func() error { // This migration's own abort has shelved none of them.
-		_, err := s.CurrentView(ctx, store.Scope{})
-		return err
-	})
-}
-
-// dropShelvedIf asks whether it may once it has listed the copies.
-func (s *Shaper) dropShelvedIf(ctx context.Context, tables []*record.Table, may func() error) error {
 	catalog, err := s.Catalog(ctx)
 	if err != nil {
 		return err
 	}
-	var stale []store.CatalogEntry
-	for _, t := range tables {
-		stale = append(stale, AbortedShelf.Holding(catalog, t.Collection)...)
-	}
-	if len(stale) == 0 {
+	return store.InParallel(ctx, s.Config.Tables, func(ctx context.Context, t *record.Table) error {
+		for _, c := range AbortedShelf.Holding(catalog, t.Collection) {
+			if !slices.Contains(st.Copies, copyNamed(c, t.Collection)) {
+				continue // Another abort has kept it.
+			}
+			if _, err := store.Durably(ctx, s.DB, store.Doc("drop", c.Name, "collectionUUID", c.Info.UUID)); store.Ignoring(err, store.CodeOtherCollection) != nil {
+				return err
+			}
+		}
 		return nil
-	}
-	if err := may(); err != nil {
-		return err
-	}
-	return store.InParallel(ctx, stale, func(ctx context.Context, c store.CatalogEntry) error {
-		_, err := store.Durably(ctx, s.DB, store.Doc("drop", c.Name, "collectionUUID", c.Info.UUID))
-		return store.Ignoring(err, store.CodeOtherCollection)
 	})
 }

@@ -125,7 +125,7 @@ func (l *Leader) Abort(ctx context.Context, request api.AbortRequest) (api.Abort
 	if err := l.Warden.RefuseStranding(ctx); err != nil {
 		return api.AbortReport{}, err
 	}
-	spent, err := l.Schema.SpendCopy(ctx, request, func(ctx context.Context, now schedule.Situation) error {
+	fate, err := l.Schema.SpendCopy(ctx, request, func(ctx context.Context, now schedule.Situation) error {
 		ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
 		defer cancel()
 		return (&lastChecks{Leader: l}).searchStandbyLog(ctx, now)
@@ -133,12 +133,12 @@ func (l *Leader) Abort(ctx context.Context, request api.AbortRequest) (api.Abort
 	if err != nil {
 		return api.AbortReport{}, err
 	}
-	aborted := migration.Aborted{LeaveTarget: request.WithoutTarget, CopySpent: spent}
+	aborted := migration.Aborted{LeaveTarget: request.WithoutTarget, CopySpent: fate.Spent}
 	if request.WithoutTarget {
 		aborted.Opened = l.Warden.OpenedAttempt(ctx)
 	}
 	err = l.end(ctx, aborted)
-	return api.AbortReport{TargetLeft: l.term.Latest().TargetLeft}, err
+	return api.AbortReport{TargetLeft: l.term.Latest().TargetLeft, CopyKept: fate.Doubt}, err
 }
 
 func (l *Leader) end(ctx context.Context, event migration.Event) error {
