@@ -3,15 +3,18 @@ package realdb
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/role/local"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
+	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
 const noOneSide = "no one side serves them all"
@@ -102,17 +105,67 @@ func TestRouteKnowsWhatWasMadeAfterTheCutoverAndLeft(t *testing.T) {
 	m.awaitRouteOf("jobs", "source")
 }
 
-func TestRouteNeedsATableOnceANewOneCannotJoin(t *testing.T) {
+// barred reports whether a driver's read and write of a collection are both refused by a view.
+func (m *migration) barred(collection string) bool {
+	const notOnAView = 166
+	read := m.app.Collection(collection).FindOne(m.Context(), bson.M{"_id": 1}).Err()
+	_, write := m.app.Collection(collection).DeleteOne(m.Context(), bson.M{"_id": -1})
+	refusal, _ := errors.AsType[mongo.ServerError](write)
+	return strings.Contains(fmt.Sprint(read), "the source serves it") && refusal != nil && refusal.HasErrorCode(notOnAView)
+}
+
+func (m *migration) wantBarred(want bool, collections ...string) {
+	m.Helper()
+	m.awaitLooks(2)
+	for _, name := range collections {
+		if m.barred(name) != want {
+			m.Fatalf("collection %s is barred: %t, want %t", name, !want, want)
+		}
+	}
+}
+
+func TestDriverThatFollowsTheRouteIsRefusedATableThatStaysBehind(t *testing.T) {
+	t.Parallel()
+	for name, topology := range map[string]mongotest.Options{"replica set": {}, "sharded": sharded} {
+		t.Run(name, func(t *testing.T) {
+			m := migrate(t, setup{schema: acct, mongo: topology, file: "exclude_tables: [tmp*]"})
+			m.sql("CREATE TABLE tmp_early (id int PRIMARY KEY)")
+			m.cutover()
+			m.sql(jobsTable + `CREATE TABLE scratch AS SELECT 1 AS id; CREATE TABLE "tmp_$" (); CREATE TABLE schema_migrations (version text);
+				CREATE TABLE fees (id int PRIMARY KEY); INSERT INTO fees VALUES (1)`)
+			m.wantBarred(true, "tmp_early", "jobs", "scratch", "fees")
+			m.wantBarred(false, "schema_migrations")
+			m.awaitBareRoute(`"live":"target"`)
+			m.cli.Refused(`table "jobs"`, "finish")
+			if failures := m.cli.Status().Errors; len(failures) > 0 {
+				t.Errorf("the leader is retrying: %q", failures)
+			}
+
+			m.sql("DROP TABLE scratch, schema_migrations; DELETE FROM fees")
+			m.wantBarred(false, "scratch", "fees")
+			m.insert("fees", bson.M{"_id": 2})
+			m.rollback()
+			m.wantRows("SELECT * FROM fees", "(2)")
+			m.awaitDocuments(2, "jobs", bson.M{})
+			m.cutover()
+			m.wantBarred(false, "jobs")
+			m.cli.Must("finish")
+			if !m.barred("tmp_early") {
+				t.Error("finish has freed the name of a table that stays on the source")
+			}
+		})
+	}
+}
+
+// An application that makes its collections ahead of their use has the name first.
+func TestDriverIsRefusedATableThatStaysBehindAnEmptyCollection(t *testing.T) {
 	m := migrate(t, setup{schema: acct})
 	m.cutover()
+	m.ok(m.app.CreateCollection(t.Context(), "jobs"))
 	m.sql(jobsTable)
-	m.cli.Refused(`table "jobs"`, "finish")
 	m.awaitLooks(2)
-	var verdict error
-	if reply := m.ask(http.MethodGet, "/v1/route", ""); !strings.Contains(reply, noOneSide) {
-		verdict = errors.New(reply)
-	}
-	knownbug.Expect(t, "the route without a table does not know of a new one that stays on the source", `"live":"target"`, verdict)
+	m.awaitBareRoute(`"live":"target"`)
+	knownbug.Expect(t, "a driver finds no row of a new table that stays on the source", "no documents", m.app.Collection("jobs").FindOne(t.Context(), bson.M{}).Err())
 }
 
 func TestRouteForgetsALeftCollectionOnceATableHasItsName(t *testing.T) {

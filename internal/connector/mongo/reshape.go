@@ -18,6 +18,9 @@ func (s *Side) Reshape(ctx context.Context) error {
 	if err := s.ShelveLeft(ctx); err != nil {
 		return err
 	}
+	if err := s.DropOwnBars(ctx); err != nil {
+		return err
+	}
 	st, err := s.ChangeState(ctx, func(st *store.State) error {
 		if err := st.In(s.Config.Migration); err != nil {
 			return err

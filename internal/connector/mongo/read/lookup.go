@@ -27,6 +27,12 @@ func (s *Reader) Lookup(ctx context.Context, request side.LookupRequest) (entrie
 		}
 		return err
 	})
+	if name := request.Table.Collection; err != nil && s.Tables[name] == nil && s.shaper.Barred(ctx, name) {
+		entries, err = make([]side.Entry, len(request.Keys)), nil
+		for i, key := range request.Keys {
+			entries[i].Key = key
+		}
+	}
 	return entries, high, err
 }
 

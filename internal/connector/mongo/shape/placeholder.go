@@ -35,8 +35,12 @@ func Placeholder(e store.CatalogEntry) bool {
 
 // CreatePlaceholder makes a view that refuses every read with text.
 func (s *Shaper) CreatePlaceholder(ctx context.Context, name, text string) error {
+	return s.createRefusingView(ctx, name, placeholderSource+rand.Text(), text)
+}
+
+func (s *Shaper) createRefusingView(ctx context.Context, name, source, text string) error {
 	refusing := bson.A{store.Doc("$match", store.Doc("$expr", store.Doc("$toInt", text)))}
-	_, err := store.Durably(ctx, s.DB, store.Doc("create", name, "viewOn", placeholderSource+rand.Text(), "pipeline", refusing))
+	_, err := store.Durably(ctx, s.DB, store.Doc("create", name, "viewOn", source, "pipeline", refusing))
 	return err
 }
 
@@ -58,7 +62,17 @@ func (s *Shaper) DropPlaceholders(ctx context.Context) error {
 
 // DropPlaceholder drops the placeholder that has a table's name, if there is one.
 func (s *Shaper) DropPlaceholder(ctx context.Context, t *record.Table) error {
-	name := t.Collection
+	return s.dropView(ctx, t.Collection, func(st *store.State, view store.CatalogEntry) (bool, error) {
+		if err := st.StandingBy(s.Config.Migration); err != nil || !Placeholder(view) {
+			return false, err
+		}
+		st.Displaced = append(st.Displaced, view.Name)
+		return true, store.Refusal(s.placeholderProblems(st, t, view))
+	})
+}
+
+// dropView sends the one drop of the placeholder that has a name, if may says so of the state and of what has that name then.
+func (s *Shaper) dropView(ctx context.Context, name string, may func(*store.State, store.CatalogEntry) (bool, error)) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -67,18 +81,15 @@ func (s *Shaper) DropPlaceholder(ctx context.Context, t *record.Table) error {
 	defer cancel()
 	var source string
 	_, err := s.ChangeState(ctx, func(st *store.State) error {
-		if err := st.StandingBy(s.Config.Migration); err != nil {
-			return err
-		}
 		catalog, err := s.CatalogOf(ctx, store.Doc("name", name))
-		if source = ""; err != nil || !Placeholder(catalog[name]) {
+		if source = ""; err != nil {
 			return err
 		}
-		if err := store.Refusal(s.placeholderProblems(st, t, catalog[name])); err != nil {
+		if wanted, err := may(st, catalog[name]); err != nil || !wanted {
 			return err
 		}
 		source = catalog[name].Options.ViewOn
-		st.Dropping, st.Displaced = append(st.Dropping, source), append(st.Displaced, name)
+		st.Dropping = append(st.Dropping, source)
 		return nil
 	})
 	if err != nil || source == "" {
@@ -103,17 +114,25 @@ func (s *Shaper) DropPlaceholder(ctx context.Context, t *record.Table) error {
 
 // placeholderProblems says why a table cannot take a placeholder's name, if it cannot.
 func (s *Shaper) placeholderProblems(st *store.State, t *record.Table, view store.CatalogEntry) []side.Problem {
-	drop := fmt.Sprintf("run %s.getCollection(%q).drop()", s.ShellDB(), view.Name)
-	switch {
-	case slices.Contains(st.Dropping, view.Options.ViewOn):
-		return []side.Problem{{
-			Table: t.Name, Text: fmt.Sprintf("a drop of the view %q, which an abort left, has had no answer, and if it came late it would hit the new collection", view.Name),
-			Fix: "restart any control node or router that is frozen or cut off, and then " + drop,
-		}}
-	case !st.Ended && st.Revision > 0 && st.Step != side.Standby:
-		return []side.Problem{{
-			Table: t.Name, Text: fmt.Sprintf("%q is the view that an aborted migration has left, and nothing copies a table to a side that is live", view.Name), Fix: drop,
-		}}
+	if problems := s.doubtedDrop(st, t.Name, view); problems != nil || st.Ended || st.Revision == 0 || st.Step == side.Standby {
+		return problems
 	}
-	return nil
+	return []side.Problem{{
+		Table: t.Name, Text: fmt.Sprintf("%q is the view that an aborted migration has left, and nothing copies a table to a side that is live", view.Name), Fix: s.dropByHand(view),
+	}}
+}
+
+// doubtedDrop has a problem if a placeholder's drop may be on its way.
+func (s *Shaper) doubtedDrop(st *store.State, table string, view store.CatalogEntry) []side.Problem {
+	if !slices.Contains(st.Dropping, view.Options.ViewOn) {
+		return nil
+	}
+	return []side.Problem{{
+		Table: table, Text: fmt.Sprintf("a drop of Tidemark's view %q has had no answer, and if it came late it would hit the new collection", view.Name),
+		Fix: "restart any control node or router that is frozen or cut off, and then " + s.dropByHand(view),
+	}}
+}
+
+func (s *Shaper) dropByHand(view store.CatalogEntry) string {
+	return fmt.Sprintf("run %s.getCollection(%q).drop()", s.ShellDB(), view.Name)
 }

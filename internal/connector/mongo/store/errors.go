@@ -14,6 +14,7 @@ const (
 	CodeIndexNotFound     = 27
 	CodeNamespaceExists   = call.CodeNamespaceExists
 	CodeInvalidOptions    = 72
+	CodeInvalidNamespace  = 73
 	CodeIndexConflict     = 85
 	CodeOtherCollection   = call.CodeOtherCollection
 	CodeUnknownStage      = 40324

@@ -26,6 +26,8 @@ const comparedBytes = 1 << 20
 type late struct {
 	// joinable has the tables that can join.
 	joinable []*record.Table
+	// unjoinable has the others. One that cannot be migrated has only its name.
+	unjoinable []*record.Table
 	// tables and collections say, by name, why the others that hold anything stay on their side.
 	tables, collections map[string]string
 }
@@ -54,13 +56,14 @@ func (s catalog) findLate(ctx context.Context, now schedule.Situation) (late, er
 	for _, name := range collections {
 		l.collections[name] = "the migration has no table for it"
 	}
-	block := func(table, collection, why string) {
-		if l.tables[table] = why; l.collections[collection] != "" {
-			l.collections[collection] = why
+	block := func(t *record.Table, why string) {
+		l.tables[t.Name], l.unjoinable = why, append(l.unjoinable, t)
+		if l.collections[t.Collection] != "" {
+			l.collections[t.Collection] = why
 		}
 	}
 	for _, p := range s.unfitNewcomers(now) {
-		block(p.Table, p.Table, fmt.Sprintf("the table cannot be migrated: %s (%s)", p.Text, p.Fix))
+		block(&record.Table{Name: p.Table, Collection: p.Table}, fmt.Sprintf("the table cannot be migrated: %s (%s)", p.Text, p.Fix))
 	}
 	for _, t := range s.newcomers(now) {
 		if slices.Contains(now.State.Left, t.Name) || slices.Contains(now.State.Left, t.Collection) {
@@ -74,7 +77,7 @@ func (s catalog) findLate(ctx context.Context, now schedule.Situation) (late, er
 		if why == "" && now.Sides.Target.Layout().Direct {
 			l.joinable = append(l.joinable, t)
 		} else if why != "" {
-			block(t.Name, t.Collection, why)
+			block(t, why)
 		}
 	}
 	maps.DeleteFunc(l.tables, func(name, _ string) bool { return slices.Contains(now.State.Left, name) })
@@ -151,12 +154,16 @@ func (f *Follower) followLate(ctx context.Context) (l late, err error) {
 func (f *Follower) inspectCollections(ctx context.Context, now schedule.Situation) error {
 	lister := now.Sides.Target.As.Schemaless
 	if lister != nil && now.State.Live == side.Target {
-		_, err := f.followLate(ctx)
+		l, err := f.followLate(ctx)
+		if err == nil {
+			f.barStayers(ctx, now, l.unjoinable)
+		}
 		return err
 	}
 	if f.term.Notices.Block("new collections"); lister == nil {
 		return nil
 	}
+	f.barStayers(ctx, now, nil)
 	names, err := lister.Unmigrated(ctx, now.State.Earlier)
 	if err != nil {
 		return err
