@@ -88,6 +88,7 @@ Each entry is one design decision, with the options, their numbers and the choic
 
 - [MongoDB's write block stands behind the roles](the-write-block.md)
 - [An abort leaves a view in the copy's place](a-view-in-an-aborted-copys-place.md)
+- [A closed copy keeps its name](a-private-name-for-the-closed-copy.md)
 - [`Unauthorized` proves nothing about a write that the driver sent twice](an-error-after-a-lost-reply.md)
 - [A table made after the cutover joins only if that loses none of its rows](made-after-the-cutover.md)
 - [The seal was slow on a busy machine because its barrier made hundreds of commits](mongodb-a-seal-on-a-busy-machine.md)
@@ -318,6 +319,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [Leaders that could not work led on](leaders-that-could-not-work.md)
 - [Each new partition restarted the comparison before a `recopy`](new-partitions-restarted-a-recopy.md)
 - [New passwords outdated the backup of the control nodes](new-passwords-outdated-the-control-backup.md)
+- [An abort dropped the last copy of a row](abort-dropped-a-last-copy.md)
 - [No collection refuses a delete by itself](no-collection-refuses-a-delete.md)
 - [One table's job stopped the search for damage in all](one-job-stopped-the-search-for-damage.md)
 - [New passwords waited for the switch that needed them](passwords-waited-for-a-switch.md)
