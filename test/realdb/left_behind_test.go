@@ -41,6 +41,9 @@ func TestLargeObjectsWhoseNumbersAreTextBlockACutover(t *testing.T) {
 	m.sql("INSERT INTO doc VALUES (1, lo_from_bytea(0, 'contract'))")
 	m.cli.Barrier()
 	m.cli.Refused("tidemark waive large_objects", "cutover")
+	m.sql("ALTER TABLE doc ADD title text") // The waiver's revision follows this too, unless the leader's look comes first.
 	m.cli.Must("waive", "large_objects")
+	m.wantHistory(`the acceptance of the risk "large_objects"`, `of table "doc"`)
+	m.awaitSchema()
 	m.cutover()
 }

@@ -9,6 +9,16 @@ import (
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 )
 
+func (m *migration) wantHistory(entries ...string) {
+	m.Helper()
+	history := m.cli.Must("history")
+	for _, entry := range entries {
+		if !strings.Contains(history, entry) {
+			m.Fatalf("the history lacks %s:\n%s", entry, history)
+		}
+	}
+}
+
 func TestWaiverStaysWithItsTable(t *testing.T) {
 	m := migrate(t, setup{schema: `
 		CREATE TABLE users (id int PRIMARY KEY, email text, nick text CONSTRAINT one_nick UNIQUE, tag text CONSTRAINT a_tag UNIQUE);
@@ -18,6 +28,7 @@ func TestWaiverStaysWithItsTable(t *testing.T) {
 	m.asAdmin("CREATE UNIQUE INDEX one_email ON users (lower(email))")
 	m.cli.Must("waive", "one_email", "one_nick")
 	m.cli.Must("waive", "a_tag")
+	m.wantHistory(`the waiver of the rule "one_email" of table "users"`, `the waiver of the rule "one_nick" of table "users"`)
 	m.asAdmin("DROP INDEX one_email; CREATE UNIQUE INDEX one_nick ON eu.users (nick)")
 	m.awaitSchema()
 	clitest.Eventually(t, "the new index, for which a live target's readiness does not wait", func() bool {

@@ -29,7 +29,9 @@ type Revision struct {
 	Edits map[string][]side.Edit
 	// Followed says what has changed in each table that is redefined and not brought over again, or why one leaves.
 	Followed map[string]string
-	Halt     map[string]*plan.Halt
+	// Waivers has the words for each name that the operator has accepted.
+	Waivers []string
+	Halt    map[string]*plan.Halt
 	// Exclude has the tables that leave for good, so that the source serves them.
 	Exclude []string
 	// Dropped has those of them that the source no longer has.
@@ -48,6 +50,9 @@ type Revision struct {
 	Restart  bool
 	Excluded plan.ExcludedChoice
 }
+
+// Unchanged is what is followed of a table that is redefined only so that the plan is stored.
+const Unchanged = "no change"
 
 // NewRevision returns a revision that changes nothing yet.
 func NewRevision() Revision {
@@ -116,13 +121,16 @@ func (e Revised) revise(c *Change) {
 		case slices.Contains(e.Recopy, name):
 			c.Tables[name] = plan.TableState{Skip: e.Heads, FirstJob: c.LastJob + 1, Joined: joined}
 			notes = append(notes, fmt.Sprintf("bringing table %q over again", name))
-		case !e.Restart:
+		case !e.Restart && e.Followed[name] != Unchanged:
 			notes = append(notes, fmt.Sprintf("followed %s of table %q", e.Followed[name], name))
 		}
 		// A copy builds the indexes itself, but a live target is not copied, and its collection may have been made anew.
 		if (e.Define[name] != nil && e.Followed[name] == "" || slices.Contains(e.Recopy, name)) && c.Live == side.Target {
 			c.reindex(name)
 		}
+	}
+	for _, waiver := range e.Waivers {
+		notes = append(notes, "followed "+waiver)
 	}
 	if len(e.Left) > 0 {
 		c.Left = slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.Left, e.Left))))

@@ -105,9 +105,12 @@ func (s catalog) waive(ctx context.Context, now schedule.Situation, names []stri
 		}
 		for _, t := range tables {
 			// A halted table keeps its old definition, which must carry the waiver to its next copy.
+			if r.Define[t.Name] == nil {
+				r.Followed[t.Name] = migration.Unchanged
+			}
 			r.Define[t.Name] = new(*cmp.Or(r.Define[t.Name], now.Sides.Table(t.Name)))
 			precheck.Waive([]*record.Table{r.Define[t.Name]}, []string{name})
-			r.Followed[t.Name] = fmt.Sprintf("the waiver of the rule %q", name)
+			r.Waivers = append(r.Waivers, fmt.Sprintf("the waiver of the rule %q of table %q", name, t.Name))
 		}
 	}
 	return r, nil
@@ -134,7 +137,8 @@ func acceptRisk(ctx context.Context, now schedule.Situation, r *migration.Revisi
 	}
 	if len(r.Define) == 0 && len(now.Sides.Tables) > 0 {
 		t := now.Sides.Tables[0]
-		r.Define[t.Name], r.Followed[t.Name] = t, fmt.Sprintf("the acceptance of the risk %q, with no change", name)
+		r.Define[t.Name], r.Followed[t.Name] = t, migration.Unchanged
 	}
+	r.Waivers = append(r.Waivers, fmt.Sprintf("the acceptance of the risk %q", name))
 	return nil
 }
