@@ -18,6 +18,7 @@ func TestRevokeOnALiveSideHolds(t *testing.T) {
 		"ThroughSwitchesAndTheEnd": revokesHold,
 		"AndNoLoanOutlastsAFreeze": freezeEndsLoans,
 		"AndALateDropIsNoRevoke":   droppedStandInComesBack,
+		"BesideASlowLook":          slowLookUndoesNoRevoke,
 	})
 }
 
@@ -94,23 +95,76 @@ func freezeEndsLoans(t *testing.T, c *mongotest.Cluster) {
 		f.moveFence(side.Sealed, side.Live)
 		v, err := f.side.View(f.ctx)
 		f.ok(err)
-		late, looks := f.side.Access(&v.State).(access.Fence), 0
-		for _, look := range []*func(context.Context) error{&late.Confirm, &late.ConfirmLoan} {
-			confirm := *look
-			*look = func(ctx context.Context) error {
-				err := confirm(ctx)
-				if looks++; looks == pauseAt {
-					f.rolledBack()
-				}
-				return err
-			}
-		}
-		_, _ = late.Keep(f.ctx)
-		if paused = looks >= pauseAt; paused {
+		if paused, _ = f.overtaken(f.side.Access(&v.State).(access.Fence), pauseAt, func() { f.rolledBack() }); paused {
 			f.wantRoles("clerk", readWriteStandIn)
 		}
-		f.require(paused || pauseAt > 2, "the leader looked only %d times", looks)
+		f.require(paused || pauseAt > 2, "the leader looked only %d times", pauseAt-1)
 	}
+}
+
+// overtaken has a look at the users wait at one of its checks of the fence while something else happens, and reports whether it got that far.
+func (f *fixture) overtaken(look access.Fence, at int, meanwhile func()) (bool, error) {
+	checks := 0
+	for _, check := range []*func(context.Context) error{&look.Confirm, &look.ConfirmLoan} {
+		confirm := *check
+		*check = func(ctx context.Context) error {
+			err := confirm(ctx)
+			if checks++; checks == at {
+				meanwhile()
+			}
+			return err
+		}
+	}
+	_, err := look.Keep(f.ctx)
+	return checks >= at, err
+}
+
+// The leader's round and the end of a cutover look at the users side by side.
+func slowLookUndoesNoRevoke(t *testing.T, c *mongotest.Cluster) {
+	f := withAudit(newFixture(t, c)).live()
+	f.keep()
+	look := func(granted bool) access.Fence {
+		v, err := f.side.View(f.ctx)
+		f.ok(err)
+		st := v.State
+		st.Granted = granted
+		return f.side.Access(&st).(access.Fence)
+	}
+	const user = "leaver"
+	f.addUser(f.database.Name, user, "readWrite")
+	give := func(role string) { f.run(f.admin, "updateUser", user, "roles", bson.A{role}) }
+	revoke := func() { f.run(f.admin, "revokeRolesFromUser", user, "roles", bson.A{"readWrite"}) }
+	wantRevoked := func() { t.Helper(); f.keep(); f.wantRoles(user) }
+
+	overtake := func(at int, meanwhile func()) {
+		reached, err := f.overtaken(look(true), at, meanwhile)
+		f.require(reached && err == nil, "a look that was to wait at its check %d ended with %v", at, err)
+	}
+
+	f.keep()
+	_, err := look(false).Keep(f.ctx) // It read the fence before the opening had ended.
+	f.ok(err)
+	revoke()
+	wantRevoked()
+
+	for at := 1; at <= 2; at++ {
+		give(readWriteStandIn) // as just after a cutover
+		overtake(at, func() { f.keep(); revoke() })
+		wantRevoked()
+
+		give("readWrite") // as to a new user
+		overtake(at, revoke)
+		wantRevoked()
+	}
+
+	// A look whose permit another drops must still have lent the role when it ends.
+	give(readWriteStandIn)
+	overtake(2, func() {
+		_, err := look(false).Keep(f.ctx)
+		f.ok(err)
+	})
+	revoke()
+	wantRevoked()
 }
 
 // The drops are those of an earlier wave's leader, who was paused as it gave the users their roles back.

@@ -80,8 +80,8 @@ type Fence struct {
 	// Config gives the migration and the users that its file names.
 	Config  side.Config
 	Attempt uint64
-	// Opened says that the fence is Live, and that Open has returned for it.
-	Opened bool
+	// Opened says that the fence is Live, and that Open has returned for it. Until then it is Opening.
+	Opened, Opening bool
 	// Lending says that the users may also hold their own roles.
 	Lending bool
 	// Lent says that a loan may ever have been made. ConfirmLoan stores that, and is otherwise Confirm.

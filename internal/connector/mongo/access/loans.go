@@ -14,7 +14,7 @@ import (
 
 const (
 	lentPrefix = rolePrefix + "lent."
-	// permit is in the name of a role with no rights, which each grant of a loan names too. A late grant fails once a closing has dropped it.
+	// permit is in the name of a role with no rights, which each grant of a loan names too. A late grant fails once a closing, or another lender, has dropped it.
 	permit = Write + 1
 )
 
@@ -47,9 +47,9 @@ func (s *survey) forfeited(user User) (names []string) {
 	return slices.DeleteFunc(names, func(name string) bool { return !slices.Contains(has, name) })
 }
 
-// recalled lists the user's loans, if it may have none now.
+// recalled lists the user's loans, if it may have none now. One who finds loans while the side is opening has missed the end of that.
 func (s *survey) recalled(user User) (names []string) {
-	if standing, _ := s.loans(user); !s.lendsTo(user) {
+	if standing, _ := s.loans(user); !s.lendsTo(user) && !s.Opening {
 		for _, own := range standing {
 			names = append(names, own, lentPrefix+own)
 		}
@@ -61,29 +61,52 @@ func (s *survey) notes() []string {
 	return slices.DeleteFunc(s.roles.ours(), func(name string) bool { return !strings.HasPrefix(name, lentPrefix) })
 }
 
-// lend makes the swaps' loans, if the fence still stands.
+// lend returns once the loans that the swaps call for have been made, unless the fence no longer stands.
 func (s *survey) lend(ctx context.Context, swaps []swap) error {
 	if !slices.ContainsFunc(swaps, func(w swap) bool { return len(w.lend) > 0 }) {
 		return nil
 	}
-	name := opening{s.Attempt, permit}.newName(s.Config.Migration)
-	if err := s.createRole(ctx, name, nil, nil); err != nil {
+	for {
+		// Any other caller may have dropped the permit.
+		if err := s.lendAlone(ctx); !call.HasCode(err, codeRoleNotFound) {
+			return err
+		}
+	}
+}
+
+// lendAlone drops all permits but its own, and only then looks who lacks a loan. So no loan is granted twice, which would undo a revoke in between.
+func (s *survey) lendAlone(ctx context.Context) (err error) {
+	own, now := opening{s.Attempt, permit}.newName(s.Config.Migration), &survey{Fence: s.Fence, scope: s.scope}
+	if err := s.createRole(ctx, own, nil, nil); err != nil {
 		return err
 	}
 	// The next Keep drops a permit that this leaves.
 	if err := s.ConfirmLoan(ctx); err != nil {
 		return err
 	}
-	err := call.InParallel(ctx, swaps, func(ctx context.Context, w swap) error {
-		if len(w.lend) == 0 {
-			return nil
-		}
-		return s.changeUser(ctx, "grantRolesToUser", w.user, append(slices.Clone(w.lend), name))
-	})
-	if err = call.Ignoring(err, codeRoleNotFound); err != nil {
+	if now.roles, err = s.localRoles(ctx); err != nil {
 		return err
 	}
-	return s.dropRoles(ctx, []string{name})
+	if err := s.dropRoles(ctx, slices.DeleteFunc(s.permits(now.roles), func(name string) bool { return name == own })); err != nil {
+		return err
+	}
+	if err := now.readUsers(ctx); err != nil {
+		return err
+	}
+	if err := call.InParallel(ctx, now.swaps(), func(ctx context.Context, w swap) error {
+		// A role that is newer than the first survey has no note yet.
+		if len(w.lend) == 0 || slices.ContainsFunc(w.lend, func(name string) bool { return !now.roles.has(name) }) {
+			return nil
+		}
+		return s.changeUser(ctx, "grantRolesToUser", w.user, append(w.lend, own))
+	}); err != nil {
+		return err
+	}
+	return s.dropRoles(ctx, []string{own})
+}
+
+func (f Fence) permits(known roles) []string {
+	return known.openings(f.Config.Migration, func(o opening) bool { return o.level == permit })
 }
 
 // stopLending returns once no loan can be made under an earlier fence. Only a listing of the users that begins then shows them all.
@@ -95,5 +118,5 @@ func (f Fence) stopLending(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return f.dropRoles(ctx, roles.openings(f.Config.Migration, func(o opening) bool { return o.level == permit }))
+	return f.dropRoles(ctx, f.permits(roles))
 }

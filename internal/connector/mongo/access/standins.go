@@ -16,7 +16,7 @@ import (
 type swap struct {
 	user          UserName
 	grant, revoke []string
-	// lend has own roles, each with its note.
+	// lend has the notes of new loans, and whatever else of each the user lacks.
 	lend []string
 	// drop is the user's role from an earlier release.
 	drop []string
@@ -38,16 +38,23 @@ func (s *survey) swaps() (swaps []swap) {
 				}
 				continue
 			}
-			if w.grant = append(w.grant, standInPrefix+name); reader {
-				w.grant = append(w.grant, readsPrefix+name)
+			standIns := []string{standInPrefix + name}
+			if reader {
+				standIns = append(standIns, readsPrefix+name)
 			}
-			if s.lendsTo(user) && !slices.Contains(has, lentPrefix+name) {
-				w.lend = append(w.lend, name, lentPrefix+name)
-			} else if slices.Contains(held, name) {
-				w.revoke = append(w.revoke, name)
+			switch lends, holds := s.lendsTo(user) && !slices.Contains(has, lentPrefix+name), slices.Contains(held, name); {
+			case lends && holds: // A stand-in that came without the note would outlast a revoke of the role.
+				w.lend = slices.Concat(w.lend, standIns, []string{lentPrefix + name})
+			case lends:
+				w.grant, w.lend = append(w.grant, standIns...), append(w.lend, name, lentPrefix+name)
+			case holds:
+				w.grant, w.revoke = append(w.grant, standIns...), append(w.revoke, name)
+			default:
+				w.grant = append(w.grant, standIns...)
 			}
 		}
-		w.grant = slices.DeleteFunc(w.grant, func(name string) bool { return slices.Contains(has, name) })
+		got := func(name string) bool { return slices.Contains(has, name) }
+		w.grant, w.lend = slices.DeleteFunc(w.grant, got), slices.DeleteFunc(w.lend, got)
 		w.revoke = slices.Concat(w.revoke, s.surplus(has, reader), s.forfeited(user), s.recalled(user))
 		if len(w.grant)+len(w.lend)+len(w.revoke)+len(w.drop) > 0 {
 			swaps = append(swaps, w)

@@ -35,7 +35,7 @@ func (s *Keeper) accessBy(st *store.State, look func(context.Context) (*store.Vi
 			})
 			return err
 		},
-		Lent: st.Lent,
+		Lent: st.Lent, Opening: st.Step == side.Live && !opened,
 		ConfirmLoan: func(ctx context.Context) error {
 			_, err := s.ChangeState(ctx, func(now *store.State) error {
 				now.Lent = true

@@ -91,7 +91,7 @@ func (s *Switcher) Switch(ctx context.Context, request api.SwitchRequest) (api.S
 	defer s.switching.Release()
 	defer s.term.Board.Hush()()
 	defer s.valve.set(0)
-	ctx = side.WithoutRouters(ctx, request.WithoutRouters)
+	ctx = under(ctx, request)
 	o, report := order{SwitchRequest: request, id: api.RequestID(ctx)}, api.SwitchReport{Live: request.To, DryRun: request.DryRun}
 	if request.WithoutTarget {
 		err := s.rescue(ctx, request, &report)
@@ -128,9 +128,14 @@ func (s *Switcher) Switch(ctx context.Context, request api.SwitchRequest) (api.S
 		// Tables that could not join while the target was live do so now, before anybody is told that all is ready.
 		s.term.Note(ctx, "check the schema", s.schema.CatchUp(ctx))
 	} else if err == nil {
-		keepFence(ctx, now.Sides.Target)
+		report.Warnings = append(report.Warnings, keepFence(ctx, now.Sides.Target)...)
 	}
 	return report, err
+}
+
+// under returns the context in which the sides hear of a request's options.
+func under(ctx context.Context, request api.SwitchRequest) context.Context {
+	return side.WithOvertime(side.WithoutRouters(ctx, request.WithoutRouters), overtime(request))
 }
 
 // order is what an attempt is to do, and for whom.
@@ -213,13 +218,26 @@ func (s *Switcher) noteRefusal(ctx context.Context, request api.SwitchRequest, e
 	return err
 }
 
+// keepTime is how long a cutover's answer waits for keepFence.
+const keepTime = 15 * time.Second
+
 // keepFence does for a side that has just opened what the leader's next look would, before the operator is told that it is live.
-func keepFence(ctx context.Context, opened side.Side) {
-	ctx, cancel := context.WithTimeout(ctx, fenceTime)
-	defer cancel()
-	if keeper := opened.As.Keeper; keeper != nil {
-		_ = keeper.KeepFence(ctx) // That look tries again.
+// Until then a revoke there may be lost.
+func keepFence(ctx context.Context, opened side.Side) (warnings []string) {
+	keeper := opened.As.Keeper
+	if keeper == nil {
+		return nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, keepTime)
+	defer cancel()
+	err := retry.Pace{First: 10 * time.Millisecond, Longest: time.Second}.Until(ctx, func() (bool, error) {
+		err := keeper.KeepFence(ctx)
+		return err == nil, err
+	})
+	if err != nil {
+		return []string{fmt.Sprintf("the target's users may not have their own roles back yet, so see that a user has a role before you revoke it: %v", err)}
+	}
+	return nil
 }
 
 // SeeThrough joins in carrying out a decided attempt that is taking long, so
@@ -258,7 +276,7 @@ type fencing func(context.Context, switchover.Attempt, *migration.SwitchFenced) 
 // run records an attempt, fences, decides and carries out.
 func (s *Switcher) run(ctx context.Context, now schedule.Situation, o order, report *api.SwitchReport, fence fencing) error {
 	request := o.SwitchRequest
-	ctx = side.WithoutRouters(ctx, request.WithoutRouters)
+	ctx = under(ctx, request)
 	attempt := migration.Attempt{Migration: now.State.Migration, Number: now.State.Attempt + 1}
 	report.Attempt = attempt.Number
 	fenceCtx, cancel := context.WithTimeout(ctx, fenceTime+overtime(request))
