@@ -66,16 +66,21 @@ func TestSecondaryThatIsSlowerThanAPauseRefusesARollbackBeforeIt(t *testing.T) {
 	const lag = 3 * time.Second
 	f := newFixture(t, mongotest.New(t, mongotest.Options{Members: 3, CacheGiB: 0.25, Unchained: true})).live()
 	behind := f.secondary()
-	var verdict error
-	for try := 0; try < 10 && verdict == nil; try++ { // A busy machine adds to the lag.
-		release, looked := f.holdBack(behind), make(chan error, 1)
-		go func() { looked <- f.side.ReadyToFreeze(f.ctx) }()
-		time.Sleep(lag)
-		if release(); <-looked == nil {
-			verdict = errors.New("the pause would begin")
+	release := f.holdBack(behind)
+	f.wantRefusedFor(behind, func(ctx context.Context) error {
+		refusal := f.side.ReadyToFreeze(ctx)
+		if refusal != nil {
+			f.wantText(refusal, "to within 2s")
 		}
-	}
-	knownbug.Expect(t, "a rollback pauses writes for a secondary that cannot keep up with it", "would begin", verdict)
+		return refusal
+	})
+
+	// A longer pause has room for it.
+	looked := make(chan error, 1)
+	go func() { looked <- f.side.ReadyToFreeze(side.WithOvertime(f.ctx, time.Minute)) }()
+	time.Sleep(lag)
+	release()
+	f.ok(<-looked)
 }
 
 func TestSecondaryThatWasSilentInARollbackRefusesReads(t *testing.T) {

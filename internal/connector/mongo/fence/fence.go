@@ -144,7 +144,7 @@ func (s *Keeper) close(ctx context.Context, st *store.State) (side.Position, err
 		}
 	case side.Closed:
 		if !s.Sharded() || !WantsBlock(st) { // Routers ask a config secondary only once its primary is lost, and the shards still refuse writes.
-			if err := s.AwaitSecondaries(ctx, usersTime); err != nil {
+			if err := s.awaitSecondaries(ctx, lagInPause, usersTime); err != nil {
 				return side.Position{}, err
 			}
 		}

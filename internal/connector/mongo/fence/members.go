@@ -13,12 +13,16 @@ import (
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
+	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 // This file reaches the members of the replica set that keeps the roles and the write block. Behind routers those are the config servers.
 
 // memberPoll is how often a member that is behind is asked again.
 var memberPoll = retry.Pace{First: 5 * time.Millisecond, Longest: 200 * time.Millisecond}
+
+// lagInPause is the most that a rollback's pause can wait for a member, beside its other work.
+const lagInPause = 2 * time.Second
 
 // configServers names them. A router tells them to a user with no right to the cluster's layout only as it explains a read.
 func (s *Keeper) configServers(ctx context.Context) ([]string, error) {
@@ -52,16 +56,27 @@ func (s *Keeper) keeperOfRoles(ctx context.Context, patience time.Duration) (pri
 	return <-found
 }
 
-// AwaitSecondaries waits until each one that clients can find has the roles as a majority has them now, since it judges by its own copy.
-// One that is silent for so long counts as down.
+// AwaitSecondaries fails, before a rollback's pause, for a member that the pause could not wait for.
 func (s *Keeper) AwaitSecondaries(ctx context.Context, patience time.Duration) error {
+	return s.Keeping(ctx, func(ctx context.Context, st *store.State) error {
+		if s.Sharded() && st.Block.Sole { // The pause will not wait for them.
+			return s.awaitSecondaries(ctx, CatchUpTime, patience)
+		}
+		return s.awaitSecondaries(ctx, lagInPause, patience)
+	})
+}
+
+// awaitSecondaries waits until each one that clients can find has the roles as a majority has them now, since it judges by its own copy.
+// It refuses one that takes longer than lag and the switch's overtime. One that is silent for patience counts as down.
+func (s *Keeper) awaitSecondaries(ctx context.Context, lag, patience time.Duration) error {
 	if s.Config.GatewayFence {
 		return nil
 	}
 	primary := s.keeperOfRoles(ctx, patience)
 	others := slices.DeleteFunc(slices.Concat(primary.Hosts, primary.Passives), func(address string) bool { return address == primary.Me })
 	kind := map[bool]string{false: "a secondary", true: "a config server"}[s.Sharded()]
-	waiting, cancel := context.WithTimeout(ctx, CatchUpTime)
+	lag += side.Overtime(ctx)
+	waiting, cancel := context.WithTimeout(ctx, lag)
 	defer cancel()
 	return errors.Join(store.InParallel(waiting, others, func(waiting context.Context, address string) error {
 		return memberPoll.Until(waiting, func() (bool, error) {
@@ -71,7 +86,7 @@ func (s *Keeper) AwaitSecondaries(ctx context.Context, patience time.Duration) e
 			if !member.Secondary || !member.LastWrite.OpTime.TS.Before(primary.LastWrite.MajorityOpTime.TS) {
 				return true, nil
 			}
-			return false, fmt.Errorf("%s is behind, as when it is locked for a backup, and would keep the closed side open. Let %s catch up, hide it, or stop it", kind, address)
+			return false, fmt.Errorf("%s is behind, as when it is locked for a backup, and would keep the closed side open. Let %s catch up to within %v, hide it, or stop it", kind, address, lag)
 		})
 	}), ctx.Err())
 }
