@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
@@ -61,17 +60,35 @@ func TestRollbackGoesAheadWithoutAnAbsentStandby(t *testing.T) {
 }
 
 func TestRollbackGoesAheadWithOneOfTwoStandbysAway(t *testing.T) {
-	f, _, log, released := withFailoverSlot(t)
+	const kept = "SELECT failover FROM pg_replication_slots WHERE slot_type = 'logical' AND NOT temporary"
+	f, standby, log, released := withFailoverSlot(t)
 	f.cutOver()
 	admin := f.session(pgtest.Admin).do("SELECT pg_create_physical_replication_slot('gone')")
 	admin.do("ALTER SYSTEM SET synchronized_standby_slots = 'standby,gone'").do("SELECT pg_reload_conf()")
 	f.await("current_setting('synchronized_standby_slots') ~ 'gone'")
 	admin.do("SELECT pg_drop_replication_slot('gone')") // so it counts as away at once
-	log.Close()
-	log = f.openLog(released)
-	f.want("SELECT failover FROM pg_replication_slots WHERE slot_type = 'logical'", "true")
-	refusal := f.side.Rehearse(f.ctx)
-	knownbug.Expect(t, "a rollback waits for one of several standbys", "holds its log back", refusal)
-	f.letGoAsAdvised(refusal)
+	log = f.reopen(log, released)
+	f.ok(f.side.Rehearse(f.ctx))
+	f.ok(f.apply(f.put("acct", 0, 500, "paid")))
+	released = f.head()
+	f.drain(log, released)
+	f.want(fmt.Sprint("SELECT restart_lsn - '0/0' > ", released.Commit, " FROM pg_replication_slots WHERE slot_name = 'standby'"), "true")
+
+	// The other standby's copy of the slot stays, and follows it.
+	log.Release(released)
+	f.await(fmt.Sprint("SELECT confirmed_flush_lsn - '0/0' > ", released.Commit, " FROM pg_replication_slots WHERE failover"))
+	standby.await(fmt.Sprint("pg_last_wal_replay_lsn() - '0/0' > ", released.Commit))
+	standby.admin("SELECT pg_sync_replication_slots()")
+	standby.want("SELECT count(*) FROM pg_replication_slots WHERE synced AND NOT temporary AND invalidation_reason IS NULL", "1")
+
 	f.drain(log, f.move(side.Sealed))
+	f.moveOn(side.Live)
+	f.exec("UPDATE acct SET bal = 1 WHERE id = 0")
+
+	// A live side's log waits for both again.
+	log = f.reopen(log, released)
+	f.want(kept, "true")
+	f.await("SELECT count(*) = 0 FROM pg_replication_slots WHERE temporary")
+	f.letGoAsAdvised(f.side.Rehearse(f.ctx))
+	f.require(len(f.drain(log, f.head())) > 0, "the log lacks the live side's write")
 }

@@ -79,6 +79,7 @@ type Log struct {
 	failsOver      bool
 	safe           pglogrepl.LSN
 	primaryStarted time.Time
+	passing        passing
 
 	received, released atomic.Uint64 // LSNs
 	alive              context.Context
@@ -100,7 +101,11 @@ func open(ctx context.Context, source Source, request side.LogRequest) (*Log, er
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{source: source, term: term, after: request.After, batches: make(chan *batch, queuedBatches), failsOver: status.failover, primaryStarted: status.started}
+	l := &Log{source: source, term: term, after: request.After, batches: make(chan *batch, queuedBatches), failsOver: status.failover, primaryStarted: status.started, passing: status.passing}
+	if (stream.held != nil) != (l.passing == passesSome) {
+		stream.close()
+		return nil, errAbsenceChanged
+	}
 	l.received.Store(uint64(resumeAt(request.After)))
 	ctx, l.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	l.alive = ctx
@@ -110,9 +115,11 @@ func open(ctx context.Context, source Source, request side.LogRequest) (*Log, er
 		l.failure = context.Cause(ctx)
 		close(l.batches)
 	})
-	l.running.Go(func() { l.offload(ctx) })
-	if status.failover || status.passesStandby {
-		l.running.Go(func() { l.watchAbsence(ctx, status.passesStandby) })
+	if l.passing != passesSome { // Skipping the slot ahead would wait for the standby, as it would after a round.
+		l.running.Go(func() { l.offload(ctx) })
+	}
+	if status.failover || l.passing == passesAll {
+		l.running.Go(func() { l.watchAbsence(ctx) })
 	}
 	return l, nil
 }
@@ -212,7 +219,7 @@ func (l *Log) lookAhead(ctx context.Context, at pglogrepl.LSN) (*round, error) {
 		}
 		return nil, errBacklog
 	}
-	if time.Now().Before(l.roundsResume) {
+	if time.Now().Before(l.roundsResume) || l.passing == passesSome {
 		return nil, nil
 	}
 	r, err := l.source.Slot.planRound(ctx, at)
@@ -260,7 +267,7 @@ func (l *Log) restFromRounds(ctx context.Context, why error) {
 // that is shutting down waits for the confirmed position to reach the log's
 // end, or, if there is none, for the received one.
 func (l *Log) report(ctx context.Context, s *stream) {
-	defer s.conn.Close()
+	defer s.close()
 	ticker := time.NewTicker(reportGap)
 	defer ticker.Stop()
 	var confirmed uint64

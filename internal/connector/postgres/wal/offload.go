@@ -145,8 +145,11 @@ func (l *Log) followTap(ctx context.Context, d *decoder, t *tap, flush func() er
 	return l.blame(ctx, t, err)
 }
 
-// confirm holds back a batch from a tap until it is known to be the primary's, and to have reached every standby that the primary's own readers wait for.
+// confirm holds back a batch that is not from the slot itself until it is known to be the primary's, and to have reached every standby that is waited for.
 func (l *Log) confirm(ctx context.Context, through side.Position) error {
+	if l.passing == passesSome {
+		return l.awaitStandbys(ctx, through)
+	}
 	t := l.tapped.Load()
 	if t == nil {
 		return nil
@@ -156,10 +159,19 @@ func (l *Log) confirm(ctx context.Context, through side.Position) error {
 	if err := t.vouch(ctx); err != nil || !l.failsOver {
 		return l.blame(ctx, t, err)
 	}
+	return l.awaitStandbys(ctx, through)
+}
+
+func (l *Log) awaitStandbys(ctx context.Context, through side.Position) error {
 	return state.Poll(ctx, visibilityPollGap, func() (_ bool, err error) {
 		if l.alive.Err() != nil {
 			return false, context.Cause(l.alive)
-		} else if l.safe <= pglogrepl.LSN(through.Commit) {
+		} else if l.safe > pglogrepl.LSN(through.Commit) {
+			return true, nil
+		}
+		if l.passing == passesSome {
+			l.safe, err = l.source.Slot.reachedByPresent(ctx)
+		} else {
 			l.safe, _, err = l.source.Slot.horizon(ctx)
 		}
 		return l.safe > pglogrepl.LSN(through.Commit), err

@@ -50,8 +50,7 @@ type slotStatus struct {
 	confirmed, head pglogrepl.LSN
 	// failover is what the slot's setting should be, and misconfigured says that it is not.
 	failover, misconfigured bool
-	// passesStandby says that the slot has been let off waiting for a standby that is away.
-	passesStandby bool
+	passing                 passing
 	// started is when the server did.
 	started time.Time
 }
@@ -76,8 +75,8 @@ func (s Slot) status(ctx context.Context) (status slotStatus, err error) {
 	case invalid != "":
 		return status, fmt.Errorf("the server has invalidated the replication slot %s (%s): %w", s.Name, invalid, side.ErrHistoryLost)
 	case status.failover:
-		status.passesStandby, err = s.passesStandby(ctx)
-		status.failover = !status.passesStandby
+		status.passing, err = s.passing(ctx)
+		status.failover = status.passing != passesAll
 	}
 	status.misconfigured = failsOver != status.failover
 	return status, err
@@ -86,19 +85,10 @@ func (s Slot) status(ctx context.Context) (status slotStatus, err error) {
 // Usable fails with ErrHistoryLost if the slot cannot be read, and otherwise if its reader has to wait for a standby that is away.
 func (s Slot) Usable(ctx context.Context) error {
 	status, err := s.status(ctx)
-	if err != nil || !status.failover {
+	if err != nil || !status.failover || status.passing == passesSome {
 		return err
 	}
-	var away, rest string
-	err = s.Pool.QueryRow(ctx, `
-		SELECT coalesce(string_agg(name, ', ') FILTER (WHERE active IS NOT TRUE), ''), coalesce(string_agg(name, ', ') FILTER (WHERE active), '')
-		FROM regexp_split_to_table(lower(current_setting('synchronized_standby_slots')), '[\s,"]+') AS name
-		LEFT JOIN pg_replication_slots ON slot_name = name WHERE name <> ''`).Scan(&away, &rest)
-	if away != "" {
-		return fmt.Errorf("PostgreSQL holds its log back for the standby with the slot %s, which is away (fix: bring it back; or never promote it, "+
-			"and run `ALTER SYSTEM SET synchronized_standby_slots = '%s'` and `SELECT pg_reload_conf()`)", away, rest)
-	}
-	return err
+	return s.heldBack(ctx)
 }
 
 // reaches fails unless the slot can give all that follows after.

@@ -36,6 +36,14 @@ type stream struct {
 	buffer *bufio.Reader
 	// socket lies beneath conn.
 	socket *pacedConn
+	// held is the slot's own stream, if this one is of a copy. It keeps the slot in use, and gets the same reports.
+	held *stream
+}
+
+func (s *stream) close() {
+	if s.conn.Close(); s.held != nil {
+		s.held.close()
+	}
 }
 
 // start takes the slot, from its present reader if need be.
@@ -56,7 +64,7 @@ func (s Source) start(ctx context.Context, request side.LogRequest) (started *st
 	// The server starts late, and silently, if the slot has moved. Only now that it is held can it not move.
 	if _, lost := s.Slot.reaches(ctx, request.After); lost != nil {
 		if err == nil {
-			started.conn.Close()
+			started.close()
 		}
 		return nil, lost
 	}
@@ -104,7 +112,11 @@ func (s Source) connect(ctx context.Context, request side.LogRequest, status slo
 	if err != nil {
 		return nil, errors.Join(err, conn.Close(ctx))
 	}
-	return replicate(ctx, conn, s.Slot.Name, request.After)
+	started, err := replicate(ctx, conn, s.Slot.Name, request.After)
+	if err != nil || status.passing != passesSome {
+		return started, err
+	}
+	return s.Slot.bypass(ctx, started, request.After)
 }
 
 // replicate takes a connection over, and has it stream a slot.
@@ -185,6 +197,9 @@ func (s *stream) report(received, confirmed pglogrepl.LSN) error {
 	message, err := (&pgproto3.CopyData{Data: append(status, 1)}).Encode(nil)
 	if err == nil {
 		_, err = s.conn.Write(message)
+	}
+	if err == nil && s.held != nil {
+		err = s.held.report(received, confirmed)
 	}
 	return err
 }
