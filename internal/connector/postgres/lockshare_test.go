@@ -2,6 +2,7 @@ package postgres_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -10,7 +11,6 @@ import (
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
@@ -48,12 +48,23 @@ func TestStatementWaitsForNoTurnWhileTheServerHasRoomForIt(t *testing.T) {
 
 func TestTurnsLeaveTheApplicationAllButThePromisedLocks(t *testing.T) {
 	t.Parallel()
-	const partitions, promised, lookups = 130, 16 * (40 + 10), 8
+	const partitions, lookups = 130, 8
 	f, _ := partitioned(t, partitions)
+	risks, err := f.side.Risks(f.ctx)
+	f.ok(err)
+	f.require(len(risks) == 1 && risks[0].Lost == "max_locks_per_transaction", "the risks are %v", risks)
+	f.admin(strings.Split(risks[0].Fix, "`")[1])
+	f.restart()
+	f.side = f.open()
+	risks, err = f.side.Risks(f.ctx)
+	f.require(err == nil && len(risks) == 0, "with the setting that was advised the risks are %v, %v", risks, err)
+
+	var promised int
 	app := f.session(pgtest.Admin)
 	app.refused(state.OutOfMemory, "SELECT pg_advisory_lock(n) FROM generate_series(1, 1000000) AS n")
 	var room int
 	f.ok(app.conn.QueryRow(f.ctx, "SELECT count(*) FROM generate_series(1, 20000) AS n WHERE pg_advisory_unlock(n)").Scan(&room))
+	f.ok(app.conn.QueryRow(f.ctx, "SELECT current_setting('max_locks_per_transaction')::int * (40 + 10)").Scan(&promised))
 	query := fmt.Sprintf("SELECT pg_advisory_xact_lock(n) FROM generate_series(1, %d) AS n", room-promised)
 	app.do(query)
 
@@ -68,12 +79,12 @@ func TestTurnsLeaveTheApplicationAllButThePromisedLocks(t *testing.T) {
 	verdict := app.try(query)
 	last.do("COMMIT")
 	f.ok(all.Wait())
-	knownbug.Expect(t, "turns take the application's room for locks", state.OutOfMemory, verdict)
+	f.ok(verdict)
 }
 
 func TestLookupThatFindsNoRoomForLocksStartsTheTurns(t *testing.T) {
 	t.Parallel()
-	f, lookup := partitioned(t, 60) // too few for turns until the server has run out
+	f, lookup := partitioned(t, 30) // too few for turns until the server has run out
 	hog := f.session(pgtest.Admin)
 	wantTurns := func(want string) {
 		hog.do("BEGIN; LOCK pay_0")

@@ -18,6 +18,7 @@ func (s *Side) Risks(ctx context.Context) ([]side.Problem, error) {
 		s.ofTables(s.ReachingTriggers),
 		s.ofTables(s.ColumnRightRisks),
 		s.largeObjectRisks,
+		s.ofTables(s.LockRisks),
 		s.ofTables(s.ClientRisks),
 	)
 }
