@@ -38,6 +38,8 @@ type queues struct {
 
 	// slowWrites were refused once, and now wait for their rows as long as that takes.
 	slowWrites *batcher
+	// deferredReads and deferredWrites are like others that have waited in vain, as for a locked table.
+	deferredReads, deferredWrites *batcher
 
 	// The rest is set for a grouped side.
 	grouped side.Grouped
@@ -85,9 +87,16 @@ func (b *backend) newQueues() (q queues) {
 			q.reads = append(q.reads, reads(b.side.Execute, grouped.Groups()))
 		}
 	default:
-		q.reads, q.writes = []*batcher{queue(b.side.Execute)}, []*batcher{queue(held.promptly)}
+		q.reads, q.writes = []*batcher{queue(deferring(b.side.Execute))}, []*batcher{queue(deferring(held.promptly))}
+		q.deferredReads, q.deferredWrites = queue(b.side.Execute), queue(held.promptly)
 	}
 	return q
+}
+
+func deferring(execute executor) executor {
+	return func(ctx context.Context, knownAttempt uint64, txns []side.Txn) []side.Outcome {
+		return execute(side.Deferring(ctx), knownAttempt, txns)
+	}
 }
 
 // of returns a transaction's queue, and sets what it is expected to take and return.
@@ -110,8 +119,12 @@ func (q *queues) usualFor(t *txn) *batcher {
 		return q.slowWrites
 	case t.writes && q.turnTaker != nil && q.turnTaker.TakesTurns(t.ops):
 		return q.inTurn
+	case t.writes && t.deferredBy == q:
+		return q.deferredWrites
 	case t.writes:
 		return q.writes[class]
+	case t.deferredBy == q:
+		return q.deferredReads
 	case q.grouped == nil:
 		return q.reads[class]
 	}

@@ -70,6 +70,8 @@ type txn struct {
 	blocks int
 	// slow says that it goes in the queue of slow writes.
 	slow bool
+	// deferredBy has the queues of a side that has answered side.ErrDeferred.
+	deferredBy *queues
 	// admitted says that it has passed the valve.
 	admitted bool
 
@@ -248,7 +250,9 @@ func (g *gateway) settle(t *txn, from *backend, outcome side.Outcome, now time.T
 		}
 		g.finish(t, wire.Errorf(wire.CodeTooLarge, "the transaction's rows are over the limit of %d MiB", side.MaxTxnBytes>>20))
 	case errors.Is(err, side.ErrBlocked):
-		t.slow = t.slow || errors.Is(err, side.ErrHeld)
+		if t.slow = t.slow || errors.Is(err, side.ErrHeld); errors.Is(err, side.ErrDeferred) {
+			t.deferredBy = &from.queues
+		}
 		if t.cause, t.blocks = err, t.blocks+1; t.blocks <= promptBlocks {
 			return true
 		}

@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
-	"github.com/tidemark/tidemark/internal/connector/postgres/replay"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/connector/postgres/store"
 	"github.com/tidemark/tidemark/internal/connector/postgres/wal"
@@ -57,15 +56,15 @@ func (s *Server) Execute(ctx context.Context, knownAttempt uint64, txns []side.T
 	return outcomes
 }
 
-// executeAgain leaves half of the connections to the transactions that have not run into a lock's timeout.
+// executeAgain leaves most of the connections to the transactions that have not run into a lock's timeout.
 func (s *Server) executeAgain(ctx context.Context, t *transaction, refusal error) side.Outcome {
 	if state.Code(refusal) == state.LockNotAvailable {
 		if side.IsPrompt(ctx) {
 			return side.Outcome{Err: side.ErrHeld}
-		} else if s.Pools.Waiters.Acquire(ctx, 1) != nil {
+		} else if s.stalls.waiting.Acquire(ctx, 1) != nil {
 			return side.Outcome{Err: refusal}
 		}
-		defer s.Pools.Waiters.Release(1)
+		defer s.stalls.waiting.Release(1)
 	}
 	return s.execute(ctx, t)
 }
@@ -146,11 +145,11 @@ func (s *Server) execute(ctx context.Context, t *transaction) side.Outcome {
 	if err != nil {
 		return side.Outcome{Err: s.refusal(err)}
 	}
-	conn, err := s.Pools.Gateway.Acquire(ctx)
+	conn, done, err := s.stalls.connect(ctx, s.Pools.Gateway, t.Txn)
 	if err != nil {
 		return side.Outcome{Err: s.refusal(err)}
 	}
-	defer replay.Release(ctx, conn)
+	defer done()
 	if t.onlookers = nil; t.Writes() && t.serializes.Load() {
 		defer store.AbandonSerializable(ctx, conn)
 		opening, t.onlookers = append(store.BeginSerializable(t.stripes), opening[1:]...), s.Pools.Read
@@ -169,6 +168,8 @@ func (s *Server) execute(ctx context.Context, t *transaction) side.Outcome {
 		case errors.Is(err, errReplaced), errors.Is(err, store.ErrNewIdentity):
 			s.forget(t.Txn)
 			t.wasForbidden = false
+		case state.Code(err) == state.LockNotAvailable:
+			s.stalls.note(t.Txn)
 		}
 		return side.Outcome{Err: s.unlessUnopened(ctx, conn, confirm(ctx, conn, s.refusal(cmp.Or(full, err))))}
 	}

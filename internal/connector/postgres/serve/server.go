@@ -10,9 +10,10 @@ import (
 type Server struct {
 	*store.Store
 	receiver *replay.Receiver
+	stalls   *stalls
 }
 
 // New returns the Server of a database.
 func New(db *store.Store, receiver *replay.Receiver) *Server {
-	return &Server{Store: db, receiver: receiver}
+	return &Server{Store: db, receiver: receiver, stalls: newStalls()}
 }

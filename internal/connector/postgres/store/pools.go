@@ -40,8 +40,6 @@ const idleConnectionLife = 5 * time.Second
 // Pools keeps kinds of work apart, so that a switch never queues behind a copy.
 // Each connects on first use.
 type Pools struct {
-	// Waiters counts the gateway's connections that wait for a held row.
-	Waiters   *semaphore.Weighted
 	Isolation IsolationHints
 	clients   *clients
 	// describing is held by the one task that describes the tables for all.
@@ -187,12 +185,12 @@ func openPools(ctx context.Context, migration side.Config) (*Pools, error) {
 	known := new(clients)
 	p := &Pools{
 		Primary: finder, clients: known,
-		Control: open(afterConnect(config, confine.PinPath+";"+SilenceTriggers), controls),
-		Read:    open(bulk, ReadConnections),
-		scan:    open(bulk, scanConnections),
-		Replay:  open(asApplication(afterConnect(config, ReplicaRole), migration, known), ReplayConnections, byKeySettings),
-		Gateway: open(asStrictAs(asApplication(config, migration, known), migration.AppUsers), GatewayConnections, gatewaySettings),
-		Waiters: semaphore.NewWeighted(GatewayConnections / 2), describing: semaphore.NewWeighted(1),
+		Control:    open(afterConnect(config, confine.PinPath+";"+SilenceTriggers), controls),
+		Read:       open(bulk, ReadConnections),
+		scan:       open(bulk, scanConnections),
+		Replay:     open(asApplication(afterConnect(config, ReplicaRole), migration, known), ReplayConnections, byKeySettings),
+		Gateway:    open(asStrictAs(asApplication(config, migration, known), migration.AppUsers), GatewayConnections, gatewaySettings),
+		describing: semaphore.NewWeighted(1),
 	}
 	p.primaryTurns = newScanTurns(p.Read, p.scan)
 	var listErr error
