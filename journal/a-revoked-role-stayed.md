@@ -18,6 +18,20 @@ The first version dropped the stand-ins before the notes at `finish`. The tester
 
 **Cost.** A command for each user after a cutover, and one before a rollback. One more listing of roles in the pause. Revoking a stand-in on a live side used to hold at once, and now needs the leader's next look.
 
+## Two looks at once
+
+On four saturated cores a user still wrote 6 s after a revoke that had followed the cutover. The leader's round and the end of the cutover both look at the users, and reading the code gave five ways to lose the revoke. We do not know which that run met.
+
+| Race | Fix |
+|---|---|
+| Both saw no loan, and the slower granted the role again after the revoke | A lender drops every other permit, and only then lists the users |
+| One dropped the other's permit, which took its failed grant for done, so the cutover answered with no loan made | It tries again |
+| One had read the fence before the opening ended, and took the other's loans back | Nobody recalls a loan while the side is opening |
+| A new user's role was revoked between the look and the grant of its stand-in | The stand-in comes in one command with the note, and without the role |
+| The cutover gave its look 2.5 s, and answered all the same | It tries for 15 s, and then warns |
+
+A lock within the leader would not have stopped a deposed one. `TestRevokeOnALiveSideHolds` forces the first four, and `TestCutoverAnswersOnceTheUsersHaveTheirRolesOrWarns` the last. Making loans costs one more listing of roles and of users.
+
 ## What is left
 
 | Case | Why |

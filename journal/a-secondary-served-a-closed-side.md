@@ -19,4 +19,4 @@ Nothing but its own log can change its roles, and waiting for it [was itself a b
 **A second attempt.** We hid a locked member with `replSetReconfig` just before a rollback, as Tidemark might do with a silent one. It still served a client that was connected to it directly.
 
 **A member that is 3 s behind.** The look before a rollback allows 5 s, and the pause 2.5 s. With a member locked for 3 s at a time, four of four rollbacks paused writes and were given up, each naming the member. Hiding it let the next one through.
-A shorter look would spare the pause, but would also refuse a member that is just catching up. No fix was built. `TestSecondaryThatIsSlowerThanAPauseRefusesARollbackBeforeIt` is expected to fail.
+We had kept the longer look for a member that is just catching up. But a refusal costs the operator one more command, and an attempt costs the application a pause. So both now allow 2 s, and whatever `--max-pause` adds, which had not reached this wait before. Config servers keep their 5 s behind the write block, where the pause does not wait for them. The test is `TestSecondaryThatIsSlowerThanAPauseRefusesARollbackBeforeIt`.

@@ -33,4 +33,8 @@ Keeping to the promise itself was tried too. The application then had its room, 
 
 **Cost.** Fewer lanes write such a table at once, so the way back lags more, and a heavier load may keep a rollback from being accepted. A larger `max_locks_per_transaction` gives more turns.
 
-**Not covered.** The gateway's statements take no turn, and the application's own locks are not counted. `TestTurnsLeaveTheApplicationAllButThePromisedLocks` is expected to fail.
+**The cutover now asks for the room.** No share of too small a promise serves both the way back and the application. So `check` computes the setting at which the promise holds four turns at the largest table, or all partitioned tables at once, and a cutover waits for it.
+Turns then keep to the promise. Four is close to the five that gave a lag of 0.5 to 1.1 s above, and was not measured by itself. Where the risk is accepted, or the cutover was an earlier release's, turns are as before.
+`TestTurnsLeaveTheApplicationAllButThePromisedLocks` follows the advice, and fails with 53200 if turns still take three times the new promise.
+
+**Not covered.** The gateway's statements take no turn, and a batch of hundreds of plain tables may still take three times the promise.
