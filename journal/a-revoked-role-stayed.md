@@ -30,6 +30,8 @@ On four saturated cores a user still wrote 6 s after a revoke that had followed 
 | A new user's role was revoked between the look and the grant of its stand-in | The stand-in comes in one command with the note, and without the role |
 | The cutover gave its look 2.5 s, and answered all the same | It tries for 15 s, and then warns |
 
+The first version let a lender whose permit had gone drop the other's all the same. Over a link of 50 ms the two then stopped each other for the whole 15 s. Such a lender now stands back.
+
 A lock within the leader would not have stopped a deposed one. `TestRevokeOnALiveSideHolds` forces the first four, and `TestCutoverAnswersOnceTheUsersHaveTheirRolesOrWarns` the last. Making loans costs one more listing of roles and of users.
 
 ## What is left

@@ -2,9 +2,12 @@ package access
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 )
 
@@ -61,17 +64,20 @@ func (s *survey) notes() []string {
 	return slices.DeleteFunc(s.roles.ours(), func(name string) bool { return !strings.HasPrefix(name, lentPrefix) })
 }
 
+var (
+	errNoPermit  = errors.New("another look at the users has taken over their loans")
+	rivalLenders = retry.Pace{First: 200 * time.Millisecond, Longest: time.Second, Scatter: true}
+)
+
 // lend returns once the loans that the swaps call for have been made, unless the fence no longer stands.
 func (s *survey) lend(ctx context.Context, swaps []swap) error {
 	if !slices.ContainsFunc(swaps, func(w swap) bool { return len(w.lend) > 0 }) {
 		return nil
 	}
-	for {
-		// Any other caller may have dropped the permit.
-		if err := s.lendAlone(ctx); !call.HasCode(err, codeRoleNotFound) {
-			return err
-		}
-	}
+	return rivalLenders.Until(ctx, func() (bool, error) {
+		err := s.lendAlone(ctx)
+		return !errors.Is(err, errNoPermit) && !call.HasCode(err, codeRoleNotFound), err
+	})
 }
 
 // lendAlone drops all permits but its own, and only then looks who lacks a loan. So no loan is granted twice, which would undo a revoke in between.
@@ -86,6 +92,8 @@ func (s *survey) lendAlone(ctx context.Context) (err error) {
 	}
 	if now.roles, err = s.localRoles(ctx); err != nil {
 		return err
+	} else if !now.roles.has(own) { // Or two lenders could drop each other's for ever.
+		return errNoPermit
 	}
 	if err := s.dropRoles(ctx, slices.DeleteFunc(s.permits(now.roles), func(name string) bool { return name == own })); err != nil {
 		return err
