@@ -14,9 +14,23 @@ import (
 )
 
 func TestRecordOfAnEarlierMigrationNamesTheSideThatIsLive(t *testing.T) {
+	finishWithAnEarlierRecord(t, "127.0.0.1").wantRows("SELECT count(*) FROM pg_replication_slots", "(0)")
+}
+
+func TestRecordEndsALaterMigrationThatHasAnotherLogin(t *testing.T) {
+	var verdict error
+	if finishWithAnEarlierRecord(t, "localhost").text("SELECT count(*) FROM pg_replication_slots") != "(0)" {
+		verdict = errors.New("its slot is left")
+	}
+	knownbug.Expect(t, "a record cannot end a later migration whose URL it lacks", "slot is left", verdict)
+}
+
+// finishWithAnEarlierRecord has the later migration reach PostgreSQL under a host's name.
+func finishWithAnEarlierRecord(t *testing.T, host string) *migration {
 	m := migrate(t, setup{schema: acct})
 	putBack := m.keepControlDisks()
 	m.cli.Must("abort")
+	m.sourceURL = strings.Replace(m.sourceURL, "127.0.0.1", host, 1)
 	m.start()
 	m.cli.Ready()
 	m.cutover()
@@ -32,11 +46,7 @@ func TestRecordOfAnEarlierMigrationNamesTheSideThatIsLive(t *testing.T) {
 	m.wantSourceClosed()
 	m.wantDocuments(1, "acct", bson.M{"bal": 7})
 	m.awaitReply(`"bal":7`, getAccount)
-	var verdict error
-	if m.text("SELECT count(*) FROM pg_replication_slots") != "(0)" {
-		verdict = errors.New("its slot is left")
-	}
-	knownbug.Expect(t, "a record cannot end a later migration", "slot is left", verdict)
+	return m
 }
 
 func TestRecordOfAnEarlierMigrationThatWasRolledBackNamesTheSource(t *testing.T) {

@@ -8,20 +8,15 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestRecordThatHasMissedTheFinishServesWithoutTheSource(t *testing.T) {
 	m, putBack := missAColumnAndTheFinish(t)
 	m.pg.Stop()
 	putBack()
-	var verdict error
-	if output, code := m.cli.Run("finish", "--accept-unchecked"); code != 0 {
-		verdict = errors.New("the row is not served, and finish says: " + output)
-	} else if reply := m.transact(getAccount); !strings.Contains(reply, `"iban":"DE1"`) {
-		verdict = errors.New("the row is not served after finish: " + reply)
-	}
-	knownbug.Expect(t, "control disks from before a new column and the finish leave the table unserved without PostgreSQL", "the row is not served", verdict)
+	m.awaitBlocker(recordIsBehind)
+	m.cli.Must("finish", "--accept-unchecked")
+	m.awaitReply(`"iban":"DE1"`, getAccount)
 }
 
 func TestRecordThatHasMissedARenameAndTheCutoverReadsTheNewField(t *testing.T) {
@@ -64,7 +59,8 @@ func TestRecordThatHasMissedALaterWaveToMongoDBIsFinished(t *testing.T) {
 	if verdict != nil {
 		t.Fatal(verdict)
 	}
-	m.awaitReply(`"side":"target"`, getAccount)
+	m.awaitReply(fromTarget, getAccount)
+	m.awaitReply(fromTarget, getCustomer)
 }
 
 func TestRecordThatHasMissedRenamesOnBothSidesOfTheCutoverAndTheFinishReadsBoth(t *testing.T) {
@@ -83,11 +79,13 @@ func TestRecordThatHasMissedRenamesOnBothSidesOfTheCutoverAndTheFinishReadsBoth(
 	m.awaitReply(`"balance":7,"memo":"x"`, getAccount)
 }
 
+// The column that is renamed second takes the name of the first, so either choice of fields would read the documents.
 func TestRecordThatHasMissedARenameInAnEmptyTableReadsTheNewField(t *testing.T) {
-	m := migrate(t, setup{schema: acct})
+	m := migrate(t, setup{schema: acct + "CREATE TABLE pair (id int PRIMARY KEY, a text, b text); INSERT INTO pair VALUES (1, 'first', 'second')"})
 	putBack := m.keepControlDisks()
-	m.asAdmin("ALTER TABLE acct RENAME note TO memo")
+	m.asAdmin("ALTER TABLE acct RENAME note TO memo; ALTER TABLE pair RENAME a TO c; ALTER TABLE pair RENAME b TO a; ALTER TABLE pair RENAME c TO b")
 	m.awaitDocuments(1000, "acct", bson.M{"memo": "x"})
+	m.awaitDocuments(1, "pair", bson.M{"b": "first", "a": "second"})
 	m.cutover()
 	accounts := m.app.Collection("acct")
 	first, err := accounts.FindOne(t.Context(), bson.M{"_id": 1}).Raw()
@@ -97,16 +95,18 @@ func TestRecordThatHasMissedARenameInAnEmptyTableReadsTheNewField(t *testing.T) 
 	putBack()
 	m.awaitBlocker(recordIsBehind)
 	m.finishOnceFollowed()
-	if _, err := accounts.InsertOne(t.Context(), first); err != nil {
-		t.Fatal(err)
-	}
-	var verdict error
-	clitest.Eventually(t, "the gateway to read the row", func() bool {
-		reply := m.transact(getAccount)
-		if verdict = nil; !strings.Contains(reply, `"memo":"x"`) {
-			verdict = errors.New(reply)
-		}
-		return strings.Contains(reply, "memo")
-	})
-	knownbug.Expect(t, "a lost rename is not found in an empty table", "no column is mapped to it", verdict)
+	m.did(accounts.InsertOne(t.Context(), first))
+	m.awaitReply(`"memo":"x"`, getAccount)
+	m.awaitReply(`"b":"first","a":"second"`, gatewayOp("get", "pair", 1, ""))
+}
+
+func TestRecordThatIsBehindIsNotFinishedUnaskedWithoutADeposit(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	putBack := m.keepControlDisks()
+	m.cutover()
+	m.ok(m.admin.Collection("_tidemark.plans").Drop(t.Context()))
+	putBack()
+	m.cli.Refused("the target has no copy of the plan", "finish")
+	m.cli.Must("finish", "--accept-unchecked")
+	m.awaitReply(fromTarget, getAccount)
 }

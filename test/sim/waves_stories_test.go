@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -67,7 +68,9 @@ func TestARecordFromBeforeAWavesCutoverLearnsOfItFromTheNextWave(t *testing.T) {
 		w.goBack(controlNodes, []step{starting(accounts)}, []step{switching, ending, starting(entries)})
 		w.sleep(noticeTime)
 		state := w.oracle.state()
-		w.require(state.Halt.Is(plan.RecordBehind) && state.Live == side.Target, "the %s is live, and the halt is %q", state.Live, state.Halt)
+		w.require(state.Halt.Is(plan.RecordBehind) && state.Migration == w.migration && state.Live == side.Source, "the %s is live, and the halt is %q", state.Live, state.Halt)
+		p, err := w.oracle.etcd.Plan(w.ctx)
+		w.require(err == nil && slices.Equal(p.MovedNames(), []string{accounts}), "the record has %q as moved (%v)", p.MovedNames(), err)
 	})
 }
 

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/side/memside"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 // noticeTime is how long a restore may go unanswered.
@@ -129,12 +127,8 @@ func (w *waves) recoverInMigration(victim side.Role, state *plan.State) {
 // recoverRecord demands that a record which has gone back moves no table, and that its migration can be ended.
 func (w *waves) recoverRecord(state *plan.State) {
 	w.requireServed(w.tables()...)
-	switch {
-	case state.Halt.Is(plan.LiveDataLost) && state.Migration != w.migration:
-		// The known bug of TestARecordThatHasMissedALaterMigrationSaysSo. What the halt advises must do no harm.
-		_, _ = command(w.operator, api.Recopy, api.RecopyRequest{AcceptLoss: []string{string(state.Live)}})
-		w.sleep(noticeTime)
-	case state.Stage == plan.Running:
+	w.require(state.Migration == w.migration || state.Stage == plan.None, "the record has migration %q, and the latest is %q", state.Migration, w.migration)
+	if state.Stage == plan.Running {
 		p, err := w.oracle.etcd.Plan(w.ctx)
 		w.require(err == nil && state.Live == w.live[p.Tables[0].Name], "the record has the %s live (%v)", state.Live, err)
 		w.require(w.endAlone(state.Live.Other(), false) != nil, "the migration ended on the side that is not live")
@@ -150,11 +144,8 @@ func TestARecordThatHasMissedALaterMigrationSaysSo(t *testing.T) {
 				steps := histories["a trial run"]
 				w.goBack(controlNodes, steps[:3], steps[3:])
 				w.sleep(noticeTime)
-				var verdict error
-				if halt := w.oracle.state().Halt; !halt.Is(plan.RecordBehind) {
-					verdict = errors.New(halt.String())
-				}
-				knownbug.Expect(t, "control disks from before a later migration are taken for a loss of the live side", "which is live, has lost data", verdict)
+				state := w.oracle.state()
+				w.require(state.Halt.Is(plan.RecordBehind) && state.Migration == w.migration, "the record has migration %q, and the halt %q", state.Migration, state.Halt)
 			})
 		})
 	}

@@ -43,3 +43,9 @@ func SameButForSecrets(a, b string) bool {
 	x, y := publicPart(a), publicPart(b)
 	return x.place == y.place && x.user == y.user && slices.Equal(x.options, y.options)
 }
+
+// Login returns the user, the hosts and the database of a URL, and none of its secrets.
+func Login(url string) string {
+	u := publicPart(url)
+	return u.user + "@" + u.place
+}

@@ -15,10 +15,12 @@ type (
 	directSource struct {
 		source
 		direct
+		holder
 	}
 	directTarget struct {
 		target
 		direct
+		holder
 	}
 )
 

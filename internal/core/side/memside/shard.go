@@ -80,6 +80,7 @@ type shard struct {
 	bookmark     uint64
 	moved        map[string]bool // a source's tables that finished migrations have closed
 	restarts     []restart
+	deposits     map[string]deposit // by migration; it is replaced, and never changed
 }
 
 func newShard(index int, observer Observer) *shard {

@@ -50,16 +50,17 @@ func (c *conn) side() side.Side {
 			witnessed
 		}{source{c}, witnessed{c}})
 	case o.Role == side.Source && o.Kind == Direct:
-		return side.Of(directSource{source{c}, direct{c}})
+		return side.Of(directSource{source{c}, direct{c}, holder{c}})
 	case o.Role == side.Source:
 		return side.Of(source{c})
 	case o.Kind == BuiltIn:
 		return side.Of(struct {
 			target
 			witnessed
-		}{target{c}, witnessed{c}})
+			holder
+		}{target{c}, witnessed{c}, holder{c}})
 	case o.Kind == Direct:
-		return side.Of(directTarget{target{c}, direct{c}})
+		return side.Of(directTarget{target{c}, direct{c}, holder{c}})
 	}
 	return side.Of(target{c})
 }

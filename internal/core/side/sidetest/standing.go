@@ -5,6 +5,7 @@ import "github.com/tidemark/tidemark/internal/core/side"
 var standingPromises = []promise{
 	{"StandingFollowsTheFence", standingFollowsFence},
 	{"StandingIsOfOneMigration", standingOfOneMigration},
+	{"LatestDepositOutlastsTheFinish", latestDepositOutlastsFinish},
 }
 
 // wantStanding checks that every shard has a fence and nothing unfinished, and that one which can tell names an occupant.
@@ -44,4 +45,28 @@ func standingFollowsFence(e *env) {
 func standingOfOneMigration(e *env) {
 	e.standby()
 	e.open(newMigration(), e.tables...).wantStanding(side.Fence{}, e.migration)
+}
+
+func latestDepositOutlastsFinish(e *env) {
+	e.standby()
+	holder := e.side.As.Holder
+	if holder == nil {
+		e.Skip("the side is no Holder")
+	}
+	deposit := func(order uint64, sealed, want string) {
+		e.Helper()
+		e.ok(holder.Deposit(e.ctx, order, []byte(sealed)))
+		found, err := holder.Deposits(e.ctx)
+		e.ok(err)
+		e.require(string(found[e.migration]) == want, "after a deposit of order %d the side has %q, want %q", order, found, want)
+	}
+	deposit(2, "first", "first")
+	deposit(2, "again", "again")
+	deposit(1, "late", "again")
+	if e.role == side.Target {
+		e.becomeLive()
+	}
+	e.ok(e.side.Retire(e.ctx, e.role == side.Target))
+	deposit(1, "late", "again")
+	deposit(3, "after the end", "after the end")
 }

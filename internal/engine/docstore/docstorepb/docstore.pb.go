@@ -567,6 +567,7 @@ type Command struct {
 	//	*Command_Intend
 	//	*Command_Decide
 	//	*Command_Settle
+	//	*Command_Deposit
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// The leader sets this to the random name of its run.
 	Epoch uint64 `protobuf:"fixed64,20,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -768,6 +769,15 @@ func (x *Command) GetSettle() *Settle {
 	return nil
 }
 
+func (x *Command) GetDeposit() *Deposit {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Deposit); ok {
+			return x.Deposit
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
@@ -865,6 +875,10 @@ type Command_Settle struct {
 	Settle *Settle `protobuf:"bytes,17,opt,name=settle,proto3,oneof"`
 }
 
+type Command_Deposit struct {
+	Deposit *Deposit `protobuf:"bytes,18,opt,name=deposit,proto3,oneof"`
+}
+
 func (*Command_Execute) isCommand_Kind() {}
 
 func (*Command_Apply) isCommand_Kind() {}
@@ -896,6 +910,8 @@ func (*Command_Intend) isCommand_Kind() {}
 func (*Command_Decide) isCommand_Kind() {}
 
 func (*Command_Settle) isCommand_Kind() {}
+
+func (*Command_Deposit) isCommand_Kind() {}
 
 // DrainedFence is never logged. The leader waits until its cursors have reached
 // these, and logs a move_fence.
@@ -1910,6 +1926,68 @@ func (x *Retire) GetLive() bool {
 	return false
 }
 
+// Deposit is kept for the client, also after the migration's end, and never read by the store.
+type Deposit struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Migration string                 `protobuf:"bytes,1,opt,name=migration,proto3" json:"migration,omitempty"`
+	// It replaces none of a higher order.
+	Order         uint64 `protobuf:"varint,2,opt,name=order,proto3" json:"order,omitempty"`
+	Sealed        []byte `protobuf:"bytes,3,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deposit) Reset() {
+	*x = Deposit{}
+	mi := &file_docstore_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deposit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deposit) ProtoMessage() {}
+
+func (x *Deposit) ProtoReflect() protoreflect.Message {
+	mi := &file_docstore_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deposit.ProtoReflect.Descriptor instead.
+func (*Deposit) Descriptor() ([]byte, []int) {
+	return file_docstore_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Deposit) GetMigration() string {
+	if x != nil {
+		return x.Migration
+	}
+	return ""
+}
+
+func (x *Deposit) GetOrder() uint64 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
+func (x *Deposit) GetSealed() []byte {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
 type MoveGates struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Collections   []string               `protobuf:"bytes,1,rep,name=collections,proto3" json:"collections,omitempty"`
@@ -1921,7 +1999,7 @@ type MoveGates struct {
 
 func (x *MoveGates) Reset() {
 	*x = MoveGates{}
-	mi := &file_docstore_proto_msgTypes[24]
+	mi := &file_docstore_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +2011,7 @@ func (x *MoveGates) String() string {
 func (*MoveGates) ProtoMessage() {}
 
 func (x *MoveGates) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[24]
+	mi := &file_docstore_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +2024,7 @@ func (x *MoveGates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveGates.ProtoReflect.Descriptor instead.
 func (*MoveGates) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{24}
+	return file_docstore_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MoveGates) GetCollections() []string {
@@ -1982,7 +2060,7 @@ type Tamper struct {
 
 func (x *Tamper) Reset() {
 	*x = Tamper{}
-	mi := &file_docstore_proto_msgTypes[25]
+	mi := &file_docstore_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2072,7 @@ func (x *Tamper) String() string {
 func (*Tamper) ProtoMessage() {}
 
 func (x *Tamper) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[25]
+	mi := &file_docstore_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2085,7 @@ func (x *Tamper) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tamper.ProtoReflect.Descriptor instead.
 func (*Tamper) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{25}
+	return file_docstore_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Tamper) GetItems() []byte {
@@ -2036,7 +2114,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_docstore_proto_msgTypes[26]
+	mi := &file_docstore_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2126,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[26]
+	mi := &file_docstore_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2139,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{26}
+	return file_docstore_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Pin) GetId() uint64 {
@@ -2110,7 +2188,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_docstore_proto_msgTypes[27]
+	mi := &file_docstore_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2200,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[27]
+	mi := &file_docstore_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2213,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{27}
+	return file_docstore_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Result) GetIndex() uint64 {
@@ -2248,7 +2326,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_docstore_proto_msgTypes[28]
+	mi := &file_docstore_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2338,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[28]
+	mi := &file_docstore_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2351,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{28}
+	return file_docstore_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Claim) GetIndex() uint64 {
@@ -2360,7 +2438,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_docstore_proto_msgTypes[29]
+	mi := &file_docstore_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2450,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[29]
+	mi := &file_docstore_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2463,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{29}
+	return file_docstore_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Verdict) GetAgrees() bool {
@@ -2415,13 +2493,14 @@ type StatusRequest struct {
 	Joining   string `protobuf:"bytes,6,opt,name=joining,proto3" json:"joining,omitempty"`
 	// Whether to wait a while for the intents that the shard has, so that the index comes after their effects.
 	Settled       bool `protobuf:"varint,7,opt,name=settled,proto3" json:"settled,omitempty"`
+	WithDeposits  bool `protobuf:"varint,8,opt,name=with_deposits,json=withDeposits,proto3" json:"with_deposits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_docstore_proto_msgTypes[30]
+	mi := &file_docstore_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2512,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[30]
+	mi := &file_docstore_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2525,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{30}
+	return file_docstore_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StatusRequest) GetMigration() string {
@@ -2498,6 +2577,13 @@ func (x *StatusRequest) GetSettled() bool {
 	return false
 }
 
+func (x *StatusRequest) GetWithDeposits() bool {
+	if x != nil {
+		return x.WithDeposits
+	}
+	return false
+}
+
 type Size struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Documents     int64                  `protobuf:"varint,1,opt,name=documents,proto3" json:"documents,omitempty"`
@@ -2508,7 +2594,7 @@ type Size struct {
 
 func (x *Size) Reset() {
 	*x = Size{}
-	mi := &file_docstore_proto_msgTypes[31]
+	mi := &file_docstore_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2606,7 @@ func (x *Size) String() string {
 func (*Size) ProtoMessage() {}
 
 func (x *Size) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[31]
+	mi := &file_docstore_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2619,7 @@ func (x *Size) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Size.ProtoReflect.Descriptor instead.
 func (*Size) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{31}
+	return file_docstore_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Size) GetDocuments() int64 {
@@ -2565,14 +2651,15 @@ type StatusReply struct {
 	// If settled was asked for: the command that made the oldest intent which is left, or 0.
 	OldestIntent uint64 `protobuf:"varint,9,opt,name=oldest_intent,json=oldestIntent,proto3" json:"oldest_intent,omitempty"`
 	// For the migration that joining names, also after its end: the latest revision of its plan that a command has named.
-	PlanRevision  uint64 `protobuf:"varint,10,opt,name=plan_revision,json=planRevision,proto3" json:"plan_revision,omitempty"`
+	PlanRevision  uint64     `protobuf:"varint,10,opt,name=plan_revision,json=planRevision,proto3" json:"plan_revision,omitempty"`
+	Deposits      []*Deposit `protobuf:"bytes,11,rep,name=deposits,proto3" json:"deposits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_docstore_proto_msgTypes[32]
+	mi := &file_docstore_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2584,7 +2671,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[32]
+	mi := &file_docstore_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2597,7 +2684,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{32}
+	return file_docstore_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StatusReply) GetIndex() uint64 {
@@ -2670,6 +2757,13 @@ func (x *StatusReply) GetPlanRevision() uint64 {
 	return 0
 }
 
+func (x *StatusReply) GetDeposits() []*Deposit {
+	if x != nil {
+		return x.Deposits
+	}
+	return nil
+}
+
 type ScanRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Span     *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -2685,7 +2779,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_docstore_proto_msgTypes[33]
+	mi := &file_docstore_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2697,7 +2791,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[33]
+	mi := &file_docstore_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2710,7 +2804,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{33}
+	return file_docstore_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ScanRequest) GetSpan() *Span {
@@ -2763,7 +2857,7 @@ type ScanReply struct {
 
 func (x *ScanReply) Reset() {
 	*x = ScanReply{}
-	mi := &file_docstore_proto_msgTypes[34]
+	mi := &file_docstore_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2869,7 @@ func (x *ScanReply) String() string {
 func (*ScanReply) ProtoMessage() {}
 
 func (x *ScanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[34]
+	mi := &file_docstore_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +2882,7 @@ func (x *ScanReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanReply.ProtoReflect.Descriptor instead.
 func (*ScanReply) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{34}
+	return file_docstore_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ScanReply) GetEntries() []byte {
@@ -2829,7 +2923,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_docstore_proto_msgTypes[35]
+	mi := &file_docstore_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2841,7 +2935,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[35]
+	mi := &file_docstore_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2854,7 +2948,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{35}
+	return file_docstore_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SplitRequest) GetSpan() *Span {
@@ -2880,7 +2974,7 @@ type SplitReply struct {
 
 func (x *SplitReply) Reset() {
 	*x = SplitReply{}
-	mi := &file_docstore_proto_msgTypes[36]
+	mi := &file_docstore_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +2986,7 @@ func (x *SplitReply) String() string {
 func (*SplitReply) ProtoMessage() {}
 
 func (x *SplitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[36]
+	mi := &file_docstore_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +2999,7 @@ func (x *SplitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitReply.ProtoReflect.Descriptor instead.
 func (*SplitReply) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{36}
+	return file_docstore_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SplitReply) GetBounds() [][]byte {
@@ -2926,7 +3020,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_docstore_proto_msgTypes[37]
+	mi := &file_docstore_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2938,7 +3032,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[37]
+	mi := &file_docstore_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2951,7 +3045,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{37}
+	return file_docstore_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LookupRequest) GetKeysOnly() bool {
@@ -2982,7 +3076,7 @@ type LookupReply struct {
 
 func (x *LookupReply) Reset() {
 	*x = LookupReply{}
-	mi := &file_docstore_proto_msgTypes[38]
+	mi := &file_docstore_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2994,7 +3088,7 @@ func (x *LookupReply) String() string {
 func (*LookupReply) ProtoMessage() {}
 
 func (x *LookupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[38]
+	mi := &file_docstore_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3007,7 +3101,7 @@ func (x *LookupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupReply.ProtoReflect.Descriptor instead.
 func (*LookupReply) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{38}
+	return file_docstore_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LookupReply) GetDocuments() []byte {
@@ -3047,7 +3141,7 @@ type ChangesRequest struct {
 
 func (x *ChangesRequest) Reset() {
 	*x = ChangesRequest{}
-	mi := &file_docstore_proto_msgTypes[39]
+	mi := &file_docstore_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3153,7 @@ func (x *ChangesRequest) String() string {
 func (*ChangesRequest) ProtoMessage() {}
 
 func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[39]
+	mi := &file_docstore_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +3166,7 @@ func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
 func (*ChangesRequest) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{39}
+	return file_docstore_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ChangesRequest) GetMigration() string {
@@ -3125,7 +3219,7 @@ type ChangesReply struct {
 
 func (x *ChangesReply) Reset() {
 	*x = ChangesReply{}
-	mi := &file_docstore_proto_msgTypes[40]
+	mi := &file_docstore_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3137,7 +3231,7 @@ func (x *ChangesReply) String() string {
 func (*ChangesReply) ProtoMessage() {}
 
 func (x *ChangesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[40]
+	mi := &file_docstore_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3150,7 +3244,7 @@ func (x *ChangesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesReply.ProtoReflect.Descriptor instead.
 func (*ChangesReply) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{40}
+	return file_docstore_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ChangesReply) GetRuns() []*ChangesReply_Run {
@@ -3205,7 +3299,7 @@ type ScrubRequest struct {
 
 func (x *ScrubRequest) Reset() {
 	*x = ScrubRequest{}
-	mi := &file_docstore_proto_msgTypes[41]
+	mi := &file_docstore_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3217,7 +3311,7 @@ func (x *ScrubRequest) String() string {
 func (*ScrubRequest) ProtoMessage() {}
 
 func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[41]
+	mi := &file_docstore_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3230,7 +3324,7 @@ func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubRequest.ProtoReflect.Descriptor instead.
 func (*ScrubRequest) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{41}
+	return file_docstore_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ScrubRequest) GetCollections() []string {
@@ -3289,7 +3383,7 @@ type ScrubReply struct {
 
 func (x *ScrubReply) Reset() {
 	*x = ScrubReply{}
-	mi := &file_docstore_proto_msgTypes[42]
+	mi := &file_docstore_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3301,7 +3395,7 @@ func (x *ScrubReply) String() string {
 func (*ScrubReply) ProtoMessage() {}
 
 func (x *ScrubReply) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[42]
+	mi := &file_docstore_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3314,7 +3408,7 @@ func (x *ScrubReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubReply.ProtoReflect.Descriptor instead.
 func (*ScrubReply) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{42}
+	return file_docstore_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ScrubReply) GetDamaged() []*Span {
@@ -3363,7 +3457,7 @@ type Unreadable struct {
 
 func (x *Unreadable) Reset() {
 	*x = Unreadable{}
-	mi := &file_docstore_proto_msgTypes[43]
+	mi := &file_docstore_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3469,7 @@ func (x *Unreadable) String() string {
 func (*Unreadable) ProtoMessage() {}
 
 func (x *Unreadable) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[43]
+	mi := &file_docstore_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3482,7 @@ func (x *Unreadable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unreadable.ProtoReflect.Descriptor instead.
 func (*Unreadable) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{43}
+	return file_docstore_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Unreadable) GetSpan() *Span {
@@ -3417,7 +3511,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_docstore_proto_msgTypes[44]
+	mi := &file_docstore_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3429,7 +3523,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[44]
+	mi := &file_docstore_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3442,7 +3536,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{44}
+	return file_docstore_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *VouchRequest) GetMended() []*Span {
@@ -3469,7 +3563,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_docstore_proto_msgTypes[45]
+	mi := &file_docstore_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3481,7 +3575,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[45]
+	mi := &file_docstore_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3494,7 +3588,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{45}
+	return file_docstore_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *CopyRequest) GetSpan() *Span {
@@ -3521,7 +3615,7 @@ type PinnedRequest struct {
 
 func (x *PinnedRequest) Reset() {
 	*x = PinnedRequest{}
-	mi := &file_docstore_proto_msgTypes[46]
+	mi := &file_docstore_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3533,7 +3627,7 @@ func (x *PinnedRequest) String() string {
 func (*PinnedRequest) ProtoMessage() {}
 
 func (x *PinnedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[46]
+	mi := &file_docstore_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3546,7 +3640,7 @@ func (x *PinnedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedRequest.ProtoReflect.Descriptor instead.
 func (*PinnedRequest) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{46}
+	return file_docstore_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PinnedRequest) GetId() uint64 {
@@ -3581,7 +3675,7 @@ type PinnedReply struct {
 
 func (x *PinnedReply) Reset() {
 	*x = PinnedReply{}
-	mi := &file_docstore_proto_msgTypes[47]
+	mi := &file_docstore_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3593,7 +3687,7 @@ func (x *PinnedReply) String() string {
 func (*PinnedReply) ProtoMessage() {}
 
 func (x *PinnedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[47]
+	mi := &file_docstore_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3606,7 +3700,7 @@ func (x *PinnedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedReply.ProtoReflect.Descriptor instead.
 func (*PinnedReply) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{47}
+	return file_docstore_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PinnedReply) GetEntries() []byte {
@@ -3660,7 +3754,7 @@ type Topology_Group struct {
 
 func (x *Topology_Group) Reset() {
 	*x = Topology_Group{}
-	mi := &file_docstore_proto_msgTypes[48]
+	mi := &file_docstore_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3672,7 +3766,7 @@ func (x *Topology_Group) String() string {
 func (*Topology_Group) ProtoMessage() {}
 
 func (x *Topology_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[48]
+	mi := &file_docstore_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3704,7 +3798,7 @@ type SequenceRequest_Txn struct {
 
 func (x *SequenceRequest_Txn) Reset() {
 	*x = SequenceRequest_Txn{}
-	mi := &file_docstore_proto_msgTypes[49]
+	mi := &file_docstore_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3716,7 +3810,7 @@ func (x *SequenceRequest_Txn) String() string {
 func (*SequenceRequest_Txn) ProtoMessage() {}
 
 func (x *SequenceRequest_Txn) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[49]
+	mi := &file_docstore_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3752,7 +3846,7 @@ type SequenceReply_Outcome struct {
 
 func (x *SequenceReply_Outcome) Reset() {
 	*x = SequenceReply_Outcome{}
-	mi := &file_docstore_proto_msgTypes[50]
+	mi := &file_docstore_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3764,7 +3858,7 @@ func (x *SequenceReply_Outcome) String() string {
 func (*SequenceReply_Outcome) ProtoMessage() {}
 
 func (x *SequenceReply_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[50]
+	mi := &file_docstore_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3812,7 +3906,7 @@ type ChangesReply_Run struct {
 
 func (x *ChangesReply_Run) Reset() {
 	*x = ChangesReply_Run{}
-	mi := &file_docstore_proto_msgTypes[51]
+	mi := &file_docstore_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3824,7 +3918,7 @@ func (x *ChangesReply_Run) String() string {
 func (*ChangesReply_Run) ProtoMessage() {}
 
 func (x *ChangesReply_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[51]
+	mi := &file_docstore_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3837,7 +3931,7 @@ func (x *ChangesReply_Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesReply_Run.ProtoReflect.Descriptor instead.
 func (*ChangesReply_Run) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{40, 0}
+	return file_docstore_proto_rawDescGZIP(), []int{41, 0}
 }
 
 func (x *ChangesReply_Run) GetFirst() *Position {
@@ -3898,7 +3992,7 @@ const file_docstore_proto_rawDesc = "" +
 	"collection\x18\x01 \x01(\tR\n" +
 	"collection\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\fR\x02to\"\xe3\b\n" +
+	"\x02to\x18\x03 \x01(\fR\x02to\"\x9e\t\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tmigration\x18\x01 \x01(\tR\tmigration\x129\n" +
 	"\aexecute\x18\x02 \x01(\v2\x1d.tidemark.docstore.v1.ExecuteH\x00R\aexecute\x123\n" +
@@ -3920,7 +4014,8 @@ const file_docstore_proto_rawDesc = "" +
 	"\x12move_fence_drained\x18\x0e \x01(\v2\".tidemark.docstore.v1.DrainedFenceH\x00R\x10moveFenceDrained\x127\n" +
 	"\x06intend\x18\x0f \x01(\v2\x1d.tidemark.docstore.v1.ExecuteH\x00R\x06intend\x127\n" +
 	"\x06decide\x18\x10 \x01(\v2\x1d.tidemark.docstore.v1.ExecuteH\x00R\x06decide\x126\n" +
-	"\x06settle\x18\x11 \x01(\v2\x1c.tidemark.docstore.v1.SettleH\x00R\x06settle\x12\x14\n" +
+	"\x06settle\x18\x11 \x01(\v2\x1c.tidemark.docstore.v1.SettleH\x00R\x06settle\x129\n" +
+	"\adeposit\x18\x12 \x01(\v2\x1d.tidemark.docstore.v1.DepositH\x00R\adeposit\x12\x14\n" +
 	"\x05epoch\x18\x14 \x01(\x06R\x05epoch\x12#\n" +
 	"\rplan_revision\x18\x15 \x01(\x04R\fplanRevision\x12.\n" +
 	"\x04seen\x18\x16 \x01(\v2\x1a.tidemark.docstore.v1.MarkR\x04seen\x12\x14\n" +
@@ -4013,7 +4108,11 @@ const file_docstore_proto_rawDesc = "" +
 	"\aDeclare\x12B\n" +
 	"\vcollections\x18\x01 \x03(\v2 .tidemark.docstore.v1.CollectionR\vcollections\"\x1c\n" +
 	"\x06Retire\x12\x12\n" +
-	"\x04live\x18\x01 \x01(\bR\x04live\"a\n" +
+	"\x04live\x18\x01 \x01(\bR\x04live\"U\n" +
+	"\aDeposit\x12\x1c\n" +
+	"\tmigration\x18\x01 \x01(\tR\tmigration\x12\x14\n" +
+	"\x05order\x18\x02 \x01(\x04R\x05order\x12\x16\n" +
+	"\x06sealed\x18\x03 \x01(\fR\x06sealed\"a\n" +
 	"\tMoveGates\x12 \n" +
 	"\vcollections\x18\x01 \x03(\tR\vcollections\x12\x1e\n" +
 	"\n" +
@@ -4050,7 +4149,7 @@ const file_docstore_proto_rawDesc = "" +
 	"\x04kind\"9\n" +
 	"\aVerdict\x12\x16\n" +
 	"\x06agrees\x18\x01 \x01(\bR\x06agrees\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xd9\x01\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xfe\x01\n" +
 	"\rStatusRequest\x12\x1c\n" +
 	"\tmigration\x18\x01 \x01(\tR\tmigration\x12!\n" +
 	"\fwith_cursors\x18\x02 \x01(\bR\vwithCursors\x12\x19\n" +
@@ -4058,10 +4157,11 @@ const file_docstore_proto_rawDesc = "" +
 	"\bdescribe\x18\x04 \x01(\tR\bdescribe\x12\x1c\n" +
 	"\tobstacles\x18\x05 \x01(\bR\tobstacles\x12\x18\n" +
 	"\ajoining\x18\x06 \x01(\tR\ajoining\x12\x18\n" +
-	"\asettled\x18\a \x01(\bR\asettled\":\n" +
+	"\asettled\x18\a \x01(\bR\asettled\x12#\n" +
+	"\rwith_deposits\x18\b \x01(\bR\fwithDeposits\":\n" +
 	"\x04Size\x12\x1c\n" +
 	"\tdocuments\x18\x01 \x01(\x03R\tdocuments\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xab\x03\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xe6\x03\n" +
 	"\vStatusReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x121\n" +
 	"\x05fence\x18\x02 \x01(\v2\x1b.tidemark.docstore.v1.FenceR\x05fence\x12%\n" +
@@ -4075,7 +4175,8 @@ const file_docstore_proto_rawDesc = "" +
 	"\boccupied\x18\b \x03(\tR\boccupied\x12#\n" +
 	"\roldest_intent\x18\t \x01(\x04R\foldestIntent\x12#\n" +
 	"\rplan_revision\x18\n" +
-	" \x01(\x04R\fplanRevision\"\xab\x01\n" +
+	" \x01(\x04R\fplanRevision\x129\n" +
+	"\bdeposits\x18\v \x03(\v2\x1d.tidemark.docstore.v1.DepositR\bdeposits\"\xab\x01\n" +
 	"\vScanRequest\x12.\n" +
 	"\x04span\x18\x01 \x01(\v2\x1a.tidemark.docstore.v1.SpanR\x04span\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\x03R\bmaxBytes\x12\x1b\n" +
@@ -4188,7 +4289,7 @@ func file_docstore_proto_rawDescGZIP() []byte {
 	return file_docstore_proto_rawDescData
 }
 
-var file_docstore_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_docstore_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_docstore_proto_goTypes = []any{
 	(*Empty)(nil),                 // 0: tidemark.docstore.v1.Empty
 	(*Topology)(nil),              // 1: tidemark.docstore.v1.Topology
@@ -4214,38 +4315,39 @@ var file_docstore_proto_goTypes = []any{
 	(*Load)(nil),                  // 21: tidemark.docstore.v1.Load
 	(*Declare)(nil),               // 22: tidemark.docstore.v1.Declare
 	(*Retire)(nil),                // 23: tidemark.docstore.v1.Retire
-	(*MoveGates)(nil),             // 24: tidemark.docstore.v1.MoveGates
-	(*Tamper)(nil),                // 25: tidemark.docstore.v1.Tamper
-	(*Pin)(nil),                   // 26: tidemark.docstore.v1.Pin
-	(*Result)(nil),                // 27: tidemark.docstore.v1.Result
-	(*Claim)(nil),                 // 28: tidemark.docstore.v1.Claim
-	(*Verdict)(nil),               // 29: tidemark.docstore.v1.Verdict
-	(*StatusRequest)(nil),         // 30: tidemark.docstore.v1.StatusRequest
-	(*Size)(nil),                  // 31: tidemark.docstore.v1.Size
-	(*StatusReply)(nil),           // 32: tidemark.docstore.v1.StatusReply
-	(*ScanRequest)(nil),           // 33: tidemark.docstore.v1.ScanRequest
-	(*ScanReply)(nil),             // 34: tidemark.docstore.v1.ScanReply
-	(*SplitRequest)(nil),          // 35: tidemark.docstore.v1.SplitRequest
-	(*SplitReply)(nil),            // 36: tidemark.docstore.v1.SplitReply
-	(*LookupRequest)(nil),         // 37: tidemark.docstore.v1.LookupRequest
-	(*LookupReply)(nil),           // 38: tidemark.docstore.v1.LookupReply
-	(*ChangesRequest)(nil),        // 39: tidemark.docstore.v1.ChangesRequest
-	(*ChangesReply)(nil),          // 40: tidemark.docstore.v1.ChangesReply
-	(*ScrubRequest)(nil),          // 41: tidemark.docstore.v1.ScrubRequest
-	(*ScrubReply)(nil),            // 42: tidemark.docstore.v1.ScrubReply
-	(*Unreadable)(nil),            // 43: tidemark.docstore.v1.Unreadable
-	(*VouchRequest)(nil),          // 44: tidemark.docstore.v1.VouchRequest
-	(*CopyRequest)(nil),           // 45: tidemark.docstore.v1.CopyRequest
-	(*PinnedRequest)(nil),         // 46: tidemark.docstore.v1.PinnedRequest
-	(*PinnedReply)(nil),           // 47: tidemark.docstore.v1.PinnedReply
-	(*Topology_Group)(nil),        // 48: tidemark.docstore.v1.Topology.Group
-	(*SequenceRequest_Txn)(nil),   // 49: tidemark.docstore.v1.SequenceRequest.Txn
-	(*SequenceReply_Outcome)(nil), // 50: tidemark.docstore.v1.SequenceReply.Outcome
-	(*ChangesReply_Run)(nil),      // 51: tidemark.docstore.v1.ChangesReply.Run
-	nil,                           // 52: tidemark.docstore.v1.PinnedReply.SumsEntry
+	(*Deposit)(nil),               // 24: tidemark.docstore.v1.Deposit
+	(*MoveGates)(nil),             // 25: tidemark.docstore.v1.MoveGates
+	(*Tamper)(nil),                // 26: tidemark.docstore.v1.Tamper
+	(*Pin)(nil),                   // 27: tidemark.docstore.v1.Pin
+	(*Result)(nil),                // 28: tidemark.docstore.v1.Result
+	(*Claim)(nil),                 // 29: tidemark.docstore.v1.Claim
+	(*Verdict)(nil),               // 30: tidemark.docstore.v1.Verdict
+	(*StatusRequest)(nil),         // 31: tidemark.docstore.v1.StatusRequest
+	(*Size)(nil),                  // 32: tidemark.docstore.v1.Size
+	(*StatusReply)(nil),           // 33: tidemark.docstore.v1.StatusReply
+	(*ScanRequest)(nil),           // 34: tidemark.docstore.v1.ScanRequest
+	(*ScanReply)(nil),             // 35: tidemark.docstore.v1.ScanReply
+	(*SplitRequest)(nil),          // 36: tidemark.docstore.v1.SplitRequest
+	(*SplitReply)(nil),            // 37: tidemark.docstore.v1.SplitReply
+	(*LookupRequest)(nil),         // 38: tidemark.docstore.v1.LookupRequest
+	(*LookupReply)(nil),           // 39: tidemark.docstore.v1.LookupReply
+	(*ChangesRequest)(nil),        // 40: tidemark.docstore.v1.ChangesRequest
+	(*ChangesReply)(nil),          // 41: tidemark.docstore.v1.ChangesReply
+	(*ScrubRequest)(nil),          // 42: tidemark.docstore.v1.ScrubRequest
+	(*ScrubReply)(nil),            // 43: tidemark.docstore.v1.ScrubReply
+	(*Unreadable)(nil),            // 44: tidemark.docstore.v1.Unreadable
+	(*VouchRequest)(nil),          // 45: tidemark.docstore.v1.VouchRequest
+	(*CopyRequest)(nil),           // 46: tidemark.docstore.v1.CopyRequest
+	(*PinnedRequest)(nil),         // 47: tidemark.docstore.v1.PinnedRequest
+	(*PinnedReply)(nil),           // 48: tidemark.docstore.v1.PinnedReply
+	(*Topology_Group)(nil),        // 49: tidemark.docstore.v1.Topology.Group
+	(*SequenceRequest_Txn)(nil),   // 50: tidemark.docstore.v1.SequenceRequest.Txn
+	(*SequenceReply_Outcome)(nil), // 51: tidemark.docstore.v1.SequenceReply.Outcome
+	(*ChangesReply_Run)(nil),      // 52: tidemark.docstore.v1.ChangesReply.Run
+	nil,                           // 53: tidemark.docstore.v1.PinnedReply.SumsEntry
 }
 var file_docstore_proto_depIdxs = []int32{
-	48, // 0: tidemark.docstore.v1.Topology.shards:type_name -> tidemark.docstore.v1.Topology.Group
+	49, // 0: tidemark.docstore.v1.Topology.shards:type_name -> tidemark.docstore.v1.Topology.Group
 	3,  // 1: tidemark.docstore.v1.Refusal.fence:type_name -> tidemark.docstore.v1.Fence
 	4,  // 2: tidemark.docstore.v1.Cursor.position:type_name -> tidemark.docstore.v1.Position
 	5,  // 3: tidemark.docstore.v1.Cursors.cursors:type_name -> tidemark.docstore.v1.Cursor
@@ -4258,88 +4360,90 @@ var file_docstore_proto_depIdxs = []int32{
 	23, // 10: tidemark.docstore.v1.Command.retire:type_name -> tidemark.docstore.v1.Retire
 	3,  // 11: tidemark.docstore.v1.Command.move_fence:type_name -> tidemark.docstore.v1.Fence
 	6,  // 12: tidemark.docstore.v1.Command.set_cursors:type_name -> tidemark.docstore.v1.Cursors
-	24, // 13: tidemark.docstore.v1.Command.move_gates:type_name -> tidemark.docstore.v1.MoveGates
+	25, // 13: tidemark.docstore.v1.Command.move_gates:type_name -> tidemark.docstore.v1.MoveGates
 	4,  // 14: tidemark.docstore.v1.Command.release:type_name -> tidemark.docstore.v1.Position
-	25, // 15: tidemark.docstore.v1.Command.tamper:type_name -> tidemark.docstore.v1.Tamper
-	26, // 16: tidemark.docstore.v1.Command.pin:type_name -> tidemark.docstore.v1.Pin
+	26, // 15: tidemark.docstore.v1.Command.tamper:type_name -> tidemark.docstore.v1.Tamper
+	27, // 16: tidemark.docstore.v1.Command.pin:type_name -> tidemark.docstore.v1.Pin
 	10, // 17: tidemark.docstore.v1.Command.move_fence_drained:type_name -> tidemark.docstore.v1.DrainedFence
 	11, // 18: tidemark.docstore.v1.Command.intend:type_name -> tidemark.docstore.v1.Execute
 	11, // 19: tidemark.docstore.v1.Command.decide:type_name -> tidemark.docstore.v1.Execute
 	14, // 20: tidemark.docstore.v1.Command.settle:type_name -> tidemark.docstore.v1.Settle
-	12, // 21: tidemark.docstore.v1.Command.seen:type_name -> tidemark.docstore.v1.Mark
-	3,  // 22: tidemark.docstore.v1.DrainedFence.fence:type_name -> tidemark.docstore.v1.Fence
-	5,  // 23: tidemark.docstore.v1.DrainedFence.least:type_name -> tidemark.docstore.v1.Cursor
-	12, // 24: tidemark.docstore.v1.Execute.also_seen:type_name -> tidemark.docstore.v1.Mark
-	13, // 25: tidemark.docstore.v1.Execute.parts:type_name -> tidemark.docstore.v1.Part
-	12, // 26: tidemark.docstore.v1.SequenceRequest.seen:type_name -> tidemark.docstore.v1.Mark
-	49, // 27: tidemark.docstore.v1.SequenceRequest.txns:type_name -> tidemark.docstore.v1.SequenceRequest.Txn
-	50, // 28: tidemark.docstore.v1.SequenceReply.outcomes:type_name -> tidemark.docstore.v1.SequenceReply.Outcome
-	12, // 29: tidemark.docstore.v1.SequenceReply.reached:type_name -> tidemark.docstore.v1.Mark
-	5,  // 30: tidemark.docstore.v1.Apply.from:type_name -> tidemark.docstore.v1.Cursor
-	5,  // 31: tidemark.docstore.v1.Apply.to:type_name -> tidemark.docstore.v1.Cursor
-	7,  // 32: tidemark.docstore.v1.Declare.collections:type_name -> tidemark.docstore.v1.Collection
-	13, // 33: tidemark.docstore.v1.Result.undecided:type_name -> tidemark.docstore.v1.Part
-	13, // 34: tidemark.docstore.v1.Result.overdue:type_name -> tidemark.docstore.v1.Part
-	28, // 35: tidemark.docstore.v1.Result.claim:type_name -> tidemark.docstore.v1.Claim
-	3,  // 36: tidemark.docstore.v1.StatusReply.fence:type_name -> tidemark.docstore.v1.Fence
-	5,  // 37: tidemark.docstore.v1.StatusReply.cursors:type_name -> tidemark.docstore.v1.Cursor
-	31, // 38: tidemark.docstore.v1.StatusReply.sizes:type_name -> tidemark.docstore.v1.Size
-	7,  // 39: tidemark.docstore.v1.StatusReply.collection:type_name -> tidemark.docstore.v1.Collection
-	8,  // 40: tidemark.docstore.v1.ScanRequest.span:type_name -> tidemark.docstore.v1.Span
-	8,  // 41: tidemark.docstore.v1.SplitRequest.span:type_name -> tidemark.docstore.v1.Span
-	4,  // 42: tidemark.docstore.v1.ChangesRequest.after:type_name -> tidemark.docstore.v1.Position
-	12, // 43: tidemark.docstore.v1.ChangesRequest.seen:type_name -> tidemark.docstore.v1.Mark
-	51, // 44: tidemark.docstore.v1.ChangesReply.runs:type_name -> tidemark.docstore.v1.ChangesReply.Run
-	4,  // 45: tidemark.docstore.v1.ChangesReply.through:type_name -> tidemark.docstore.v1.Position
-	12, // 46: tidemark.docstore.v1.ChangesReply.reached:type_name -> tidemark.docstore.v1.Mark
-	8,  // 47: tidemark.docstore.v1.ScrubReply.damaged:type_name -> tidemark.docstore.v1.Span
-	43, // 48: tidemark.docstore.v1.ScrubReply.unreadable:type_name -> tidemark.docstore.v1.Unreadable
-	8,  // 49: tidemark.docstore.v1.Unreadable.span:type_name -> tidemark.docstore.v1.Span
-	8,  // 50: tidemark.docstore.v1.VouchRequest.mended:type_name -> tidemark.docstore.v1.Span
-	8,  // 51: tidemark.docstore.v1.CopyRequest.span:type_name -> tidemark.docstore.v1.Span
-	8,  // 52: tidemark.docstore.v1.PinnedRequest.span:type_name -> tidemark.docstore.v1.Span
-	31, // 53: tidemark.docstore.v1.PinnedReply.size:type_name -> tidemark.docstore.v1.Size
-	52, // 54: tidemark.docstore.v1.PinnedReply.sums:type_name -> tidemark.docstore.v1.PinnedReply.SumsEntry
-	17, // 55: tidemark.docstore.v1.SequenceRequest.Txn.pieces:type_name -> tidemark.docstore.v1.Piece
-	2,  // 56: tidemark.docstore.v1.SequenceReply.Outcome.failure:type_name -> tidemark.docstore.v1.Refusal
-	4,  // 57: tidemark.docstore.v1.ChangesReply.Run.first:type_name -> tidemark.docstore.v1.Position
-	9,  // 58: tidemark.docstore.v1.Shard.Write:input_type -> tidemark.docstore.v1.Command
-	9,  // 59: tidemark.docstore.v1.Shard.Read:input_type -> tidemark.docstore.v1.Command
-	18, // 60: tidemark.docstore.v1.Shard.Sequence:input_type -> tidemark.docstore.v1.SequenceRequest
-	30, // 61: tidemark.docstore.v1.Shard.Status:input_type -> tidemark.docstore.v1.StatusRequest
-	33, // 62: tidemark.docstore.v1.Shard.Scan:input_type -> tidemark.docstore.v1.ScanRequest
-	35, // 63: tidemark.docstore.v1.Shard.Split:input_type -> tidemark.docstore.v1.SplitRequest
-	37, // 64: tidemark.docstore.v1.Shard.Lookup:input_type -> tidemark.docstore.v1.LookupRequest
-	39, // 65: tidemark.docstore.v1.Shard.ReadChanges:input_type -> tidemark.docstore.v1.ChangesRequest
-	0,  // 66: tidemark.docstore.v1.Shard.GetTopology:input_type -> tidemark.docstore.v1.Empty
-	41, // 67: tidemark.docstore.v1.Shard.Scrub:input_type -> tidemark.docstore.v1.ScrubRequest
-	8,  // 68: tidemark.docstore.v1.Shard.Accept:input_type -> tidemark.docstore.v1.Span
-	44, // 69: tidemark.docstore.v1.Shard.Vouch:input_type -> tidemark.docstore.v1.VouchRequest
-	45, // 70: tidemark.docstore.v1.Shard.Copy:input_type -> tidemark.docstore.v1.CopyRequest
-	46, // 71: tidemark.docstore.v1.Shard.ReadPinned:input_type -> tidemark.docstore.v1.PinnedRequest
-	25, // 72: tidemark.docstore.v1.Shard.Corrupt:input_type -> tidemark.docstore.v1.Tamper
-	28, // 73: tidemark.docstore.v1.Shard.Confirm:input_type -> tidemark.docstore.v1.Claim
-	27, // 74: tidemark.docstore.v1.Shard.Write:output_type -> tidemark.docstore.v1.Result
-	27, // 75: tidemark.docstore.v1.Shard.Read:output_type -> tidemark.docstore.v1.Result
-	19, // 76: tidemark.docstore.v1.Shard.Sequence:output_type -> tidemark.docstore.v1.SequenceReply
-	32, // 77: tidemark.docstore.v1.Shard.Status:output_type -> tidemark.docstore.v1.StatusReply
-	34, // 78: tidemark.docstore.v1.Shard.Scan:output_type -> tidemark.docstore.v1.ScanReply
-	36, // 79: tidemark.docstore.v1.Shard.Split:output_type -> tidemark.docstore.v1.SplitReply
-	38, // 80: tidemark.docstore.v1.Shard.Lookup:output_type -> tidemark.docstore.v1.LookupReply
-	40, // 81: tidemark.docstore.v1.Shard.ReadChanges:output_type -> tidemark.docstore.v1.ChangesReply
-	1,  // 82: tidemark.docstore.v1.Shard.GetTopology:output_type -> tidemark.docstore.v1.Topology
-	42, // 83: tidemark.docstore.v1.Shard.Scrub:output_type -> tidemark.docstore.v1.ScrubReply
-	0,  // 84: tidemark.docstore.v1.Shard.Accept:output_type -> tidemark.docstore.v1.Empty
-	0,  // 85: tidemark.docstore.v1.Shard.Vouch:output_type -> tidemark.docstore.v1.Empty
-	0,  // 86: tidemark.docstore.v1.Shard.Copy:output_type -> tidemark.docstore.v1.Empty
-	47, // 87: tidemark.docstore.v1.Shard.ReadPinned:output_type -> tidemark.docstore.v1.PinnedReply
-	0,  // 88: tidemark.docstore.v1.Shard.Corrupt:output_type -> tidemark.docstore.v1.Empty
-	29, // 89: tidemark.docstore.v1.Shard.Confirm:output_type -> tidemark.docstore.v1.Verdict
-	74, // [74:90] is the sub-list for method output_type
-	58, // [58:74] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	24, // 21: tidemark.docstore.v1.Command.deposit:type_name -> tidemark.docstore.v1.Deposit
+	12, // 22: tidemark.docstore.v1.Command.seen:type_name -> tidemark.docstore.v1.Mark
+	3,  // 23: tidemark.docstore.v1.DrainedFence.fence:type_name -> tidemark.docstore.v1.Fence
+	5,  // 24: tidemark.docstore.v1.DrainedFence.least:type_name -> tidemark.docstore.v1.Cursor
+	12, // 25: tidemark.docstore.v1.Execute.also_seen:type_name -> tidemark.docstore.v1.Mark
+	13, // 26: tidemark.docstore.v1.Execute.parts:type_name -> tidemark.docstore.v1.Part
+	12, // 27: tidemark.docstore.v1.SequenceRequest.seen:type_name -> tidemark.docstore.v1.Mark
+	50, // 28: tidemark.docstore.v1.SequenceRequest.txns:type_name -> tidemark.docstore.v1.SequenceRequest.Txn
+	51, // 29: tidemark.docstore.v1.SequenceReply.outcomes:type_name -> tidemark.docstore.v1.SequenceReply.Outcome
+	12, // 30: tidemark.docstore.v1.SequenceReply.reached:type_name -> tidemark.docstore.v1.Mark
+	5,  // 31: tidemark.docstore.v1.Apply.from:type_name -> tidemark.docstore.v1.Cursor
+	5,  // 32: tidemark.docstore.v1.Apply.to:type_name -> tidemark.docstore.v1.Cursor
+	7,  // 33: tidemark.docstore.v1.Declare.collections:type_name -> tidemark.docstore.v1.Collection
+	13, // 34: tidemark.docstore.v1.Result.undecided:type_name -> tidemark.docstore.v1.Part
+	13, // 35: tidemark.docstore.v1.Result.overdue:type_name -> tidemark.docstore.v1.Part
+	29, // 36: tidemark.docstore.v1.Result.claim:type_name -> tidemark.docstore.v1.Claim
+	3,  // 37: tidemark.docstore.v1.StatusReply.fence:type_name -> tidemark.docstore.v1.Fence
+	5,  // 38: tidemark.docstore.v1.StatusReply.cursors:type_name -> tidemark.docstore.v1.Cursor
+	32, // 39: tidemark.docstore.v1.StatusReply.sizes:type_name -> tidemark.docstore.v1.Size
+	7,  // 40: tidemark.docstore.v1.StatusReply.collection:type_name -> tidemark.docstore.v1.Collection
+	24, // 41: tidemark.docstore.v1.StatusReply.deposits:type_name -> tidemark.docstore.v1.Deposit
+	8,  // 42: tidemark.docstore.v1.ScanRequest.span:type_name -> tidemark.docstore.v1.Span
+	8,  // 43: tidemark.docstore.v1.SplitRequest.span:type_name -> tidemark.docstore.v1.Span
+	4,  // 44: tidemark.docstore.v1.ChangesRequest.after:type_name -> tidemark.docstore.v1.Position
+	12, // 45: tidemark.docstore.v1.ChangesRequest.seen:type_name -> tidemark.docstore.v1.Mark
+	52, // 46: tidemark.docstore.v1.ChangesReply.runs:type_name -> tidemark.docstore.v1.ChangesReply.Run
+	4,  // 47: tidemark.docstore.v1.ChangesReply.through:type_name -> tidemark.docstore.v1.Position
+	12, // 48: tidemark.docstore.v1.ChangesReply.reached:type_name -> tidemark.docstore.v1.Mark
+	8,  // 49: tidemark.docstore.v1.ScrubReply.damaged:type_name -> tidemark.docstore.v1.Span
+	44, // 50: tidemark.docstore.v1.ScrubReply.unreadable:type_name -> tidemark.docstore.v1.Unreadable
+	8,  // 51: tidemark.docstore.v1.Unreadable.span:type_name -> tidemark.docstore.v1.Span
+	8,  // 52: tidemark.docstore.v1.VouchRequest.mended:type_name -> tidemark.docstore.v1.Span
+	8,  // 53: tidemark.docstore.v1.CopyRequest.span:type_name -> tidemark.docstore.v1.Span
+	8,  // 54: tidemark.docstore.v1.PinnedRequest.span:type_name -> tidemark.docstore.v1.Span
+	32, // 55: tidemark.docstore.v1.PinnedReply.size:type_name -> tidemark.docstore.v1.Size
+	53, // 56: tidemark.docstore.v1.PinnedReply.sums:type_name -> tidemark.docstore.v1.PinnedReply.SumsEntry
+	17, // 57: tidemark.docstore.v1.SequenceRequest.Txn.pieces:type_name -> tidemark.docstore.v1.Piece
+	2,  // 58: tidemark.docstore.v1.SequenceReply.Outcome.failure:type_name -> tidemark.docstore.v1.Refusal
+	4,  // 59: tidemark.docstore.v1.ChangesReply.Run.first:type_name -> tidemark.docstore.v1.Position
+	9,  // 60: tidemark.docstore.v1.Shard.Write:input_type -> tidemark.docstore.v1.Command
+	9,  // 61: tidemark.docstore.v1.Shard.Read:input_type -> tidemark.docstore.v1.Command
+	18, // 62: tidemark.docstore.v1.Shard.Sequence:input_type -> tidemark.docstore.v1.SequenceRequest
+	31, // 63: tidemark.docstore.v1.Shard.Status:input_type -> tidemark.docstore.v1.StatusRequest
+	34, // 64: tidemark.docstore.v1.Shard.Scan:input_type -> tidemark.docstore.v1.ScanRequest
+	36, // 65: tidemark.docstore.v1.Shard.Split:input_type -> tidemark.docstore.v1.SplitRequest
+	38, // 66: tidemark.docstore.v1.Shard.Lookup:input_type -> tidemark.docstore.v1.LookupRequest
+	40, // 67: tidemark.docstore.v1.Shard.ReadChanges:input_type -> tidemark.docstore.v1.ChangesRequest
+	0,  // 68: tidemark.docstore.v1.Shard.GetTopology:input_type -> tidemark.docstore.v1.Empty
+	42, // 69: tidemark.docstore.v1.Shard.Scrub:input_type -> tidemark.docstore.v1.ScrubRequest
+	8,  // 70: tidemark.docstore.v1.Shard.Accept:input_type -> tidemark.docstore.v1.Span
+	45, // 71: tidemark.docstore.v1.Shard.Vouch:input_type -> tidemark.docstore.v1.VouchRequest
+	46, // 72: tidemark.docstore.v1.Shard.Copy:input_type -> tidemark.docstore.v1.CopyRequest
+	47, // 73: tidemark.docstore.v1.Shard.ReadPinned:input_type -> tidemark.docstore.v1.PinnedRequest
+	26, // 74: tidemark.docstore.v1.Shard.Corrupt:input_type -> tidemark.docstore.v1.Tamper
+	29, // 75: tidemark.docstore.v1.Shard.Confirm:input_type -> tidemark.docstore.v1.Claim
+	28, // 76: tidemark.docstore.v1.Shard.Write:output_type -> tidemark.docstore.v1.Result
+	28, // 77: tidemark.docstore.v1.Shard.Read:output_type -> tidemark.docstore.v1.Result
+	19, // 78: tidemark.docstore.v1.Shard.Sequence:output_type -> tidemark.docstore.v1.SequenceReply
+	33, // 79: tidemark.docstore.v1.Shard.Status:output_type -> tidemark.docstore.v1.StatusReply
+	35, // 80: tidemark.docstore.v1.Shard.Scan:output_type -> tidemark.docstore.v1.ScanReply
+	37, // 81: tidemark.docstore.v1.Shard.Split:output_type -> tidemark.docstore.v1.SplitReply
+	39, // 82: tidemark.docstore.v1.Shard.Lookup:output_type -> tidemark.docstore.v1.LookupReply
+	41, // 83: tidemark.docstore.v1.Shard.ReadChanges:output_type -> tidemark.docstore.v1.ChangesReply
+	1,  // 84: tidemark.docstore.v1.Shard.GetTopology:output_type -> tidemark.docstore.v1.Topology
+	43, // 85: tidemark.docstore.v1.Shard.Scrub:output_type -> tidemark.docstore.v1.ScrubReply
+	0,  // 86: tidemark.docstore.v1.Shard.Accept:output_type -> tidemark.docstore.v1.Empty
+	0,  // 87: tidemark.docstore.v1.Shard.Vouch:output_type -> tidemark.docstore.v1.Empty
+	0,  // 88: tidemark.docstore.v1.Shard.Copy:output_type -> tidemark.docstore.v1.Empty
+	48, // 89: tidemark.docstore.v1.Shard.ReadPinned:output_type -> tidemark.docstore.v1.PinnedReply
+	0,  // 90: tidemark.docstore.v1.Shard.Corrupt:output_type -> tidemark.docstore.v1.Empty
+	30, // 91: tidemark.docstore.v1.Shard.Confirm:output_type -> tidemark.docstore.v1.Verdict
+	76, // [76:92] is the sub-list for method output_type
+	60, // [60:76] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_docstore_proto_init() }
@@ -4364,20 +4468,21 @@ func file_docstore_proto_init() {
 		(*Command_Intend)(nil),
 		(*Command_Decide)(nil),
 		(*Command_Settle)(nil),
+		(*Command_Deposit)(nil),
 	}
-	file_docstore_proto_msgTypes[28].OneofWrappers = []any{
+	file_docstore_proto_msgTypes[29].OneofWrappers = []any{
 		(*Claim_Digest)(nil),
 		(*Claim_Absent)(nil),
 		(*Claim_Sound)(nil),
 	}
-	file_docstore_proto_msgTypes[47].OneofWrappers = []any{}
+	file_docstore_proto_msgTypes[48].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_docstore_proto_rawDesc), len(file_docstore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -42,6 +42,7 @@
 //
 // NAME is a collection's name and a zero byte. Numbers are big-endian.
 //
+//	b migration                    docstorepb.Deposit
 //	c commit u64, last index u32   log bytes so far u64, first index u32, wire.Items; no items is a fence record
 //	d NAME key                     checksum u64 of key and document, BSON document; or nothing, which hides a page's document; or only a brand u64, if it has vanished
 //	i                              the migration, its fence, the ended migrations, their plans' revisions and the log's epochs, as JSON

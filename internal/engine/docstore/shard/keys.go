@@ -26,6 +26,7 @@ const (
 type space byte
 
 const (
+	depositSpace    space = 'b'
 	changeSpace     space = 'c'
 	documentSpace   space = 'd'
 	migrationSpace  space = 'i'

@@ -134,6 +134,9 @@ func (s *Shard) Status(request *pb.StatusRequest) (*pb.StatusReply, error) {
 			}
 			reply.Sizes = append(reply.Sizes, &pb.Size{Documents: t.Documents, Bytes: t.Bytes})
 		}
+		if request.WithDeposits {
+			return reply, v.listDeposits(reply)
+		}
 		if request.WithCursors {
 			return reply, v.listCursors(reply)
 		}

@@ -10,7 +10,7 @@ import (
 )
 
 // ownSpaces hold what a shard cannot do without.
-var ownSpaces = []space{changeSpace, migrationSpace, collectionSpace, markSpace, tallySpace, intentSpace, cursorSpace, decisionSpace, damageSpace, progressSpace}
+var ownSpaces = []space{depositSpace, changeSpace, migrationSpace, collectionSpace, markSpace, tallySpace, intentSpace, cursorSpace, decisionSpace, damageSpace, progressSpace}
 
 // wreck is a replica's damaged state.
 type wreck struct {

@@ -246,6 +246,8 @@ func (u *update) run(term uint64, data []byte) error {
 		return u.prepare(command.Migration, kind.Prepare.Collections)
 	case *pb.Command_Retire:
 		return u.retire(command.Migration, kind.Retire.Live)
+	case *pb.Command_Deposit:
+		return u.deposit(kind.Deposit)
 	case *pb.Command_Pin:
 		if kind.Pin.Replica == noReplica {
 			return u.compare()

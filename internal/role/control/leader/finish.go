@@ -63,6 +63,8 @@ func (l *Leader) tryToFinish(ctx context.Context, request api.FinishRequest, end
 	finished := migration.Finished{LeaveSource: request.AcceptUnchecked}
 	if request.AcceptUnchecked {
 		finished.Opened = l.Warden.OpenedAttempt(ctx)
+	} else if err := l.Warden.RefuseLostPlan(ctx); err != nil {
+		return report, err
 	}
 	state := l.term.Latest()
 	// What the state itself refuses needs no check, and must not pass once a switch has changed that state.

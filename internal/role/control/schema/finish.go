@@ -18,9 +18,6 @@ import (
 func (f *Follower) RefuseFinish(ctx context.Context) error {
 	now, err := f.term.Running(ctx)
 	if err == nil {
-		err = f.followPastFinish(ctx, now)
-	}
-	if err == nil {
 		err = f.warden.ConfirmPlan(ctx, now)
 	}
 	if err != nil {

@@ -3,7 +3,6 @@ package schema
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/plan"
@@ -15,24 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/role/control/warden"
 )
 
-// This file gives a record that was put back the tables of the revisions that it has lost.
-// The databases say which have joined and which have left.
-
-// regain has r take in and take out tables, until the plan has those that have moved.
-func (s catalog) regain(now schedule.Situation, r *migration.Revision, moved func(*record.Table) bool) {
-	for _, old := range now.Sides.Tables {
-		if !moved(old) {
-			exclude(r, old.Name, "which had left in the lost revisions")
-		}
-	}
-	for _, t := range s.newcomers(now) {
-		if moved(t) {
-			r.Define[t.Name], r.Followed[t.Name] = t, "the lost revisions"
-		}
-	}
-}
-
-// regainByTarget goes by the target's list, while that is in the migration.
+// regainByTarget is for a lost revision that was never deposited. It has r take in and take out tables, until the plan has those that the target lists.
 func (s catalog) regainByTarget(ctx context.Context, now schedule.Situation, r *migration.Revision) error {
 	source, target := now.Sides.Source.As.TableFencer, now.Sides.Target.As.Yielder
 	if !now.State.Halt.Is(plan.RecordBehind) || source == nil {
@@ -48,29 +30,22 @@ func (s catalog) regainByTarget(ctx context.Context, now schedule.Situation, r *
 	} else if err != nil {
 		return err
 	}
-	s.regain(now, r, func(t *record.Table) bool {
+	moved := func(t *record.Table) bool {
 		fenced := now.Sides.Table(t.Name) != nil || slices.Contains(strays, t.Name)
 		// No table joins any other target while it is live, and no cutover is made beside one that has failed to.
 		return fenced && (target == nil || slices.Contains(collections, t.Collection))
-	})
+	}
+	for _, old := range now.Sides.Tables {
+		if !moved(old) {
+			exclude(r, old.Name, "which had left in the lost revisions")
+		}
+	}
+	for _, t := range s.newcomers(now) {
+		if moved(t) {
+			r.Define[t.Name], r.Followed[t.Name] = t, "the lost revisions"
+		}
+	}
 	return nil
-}
-
-// regainByFinish goes by what the migration's finish has closed on the source, unless a later wave may have closed more.
-func (s catalog) regainByFinish(ctx context.Context, now schedule.Situation, r *migration.Revision) error {
-	source := now.Sides.Source
-	if _, err := source.Fence(ctx, 0); source.As.TableFencer == nil || errors.Is(err, side.ErrNotPrepared) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	open, err := source.As.TableFencer.StillOpen(ctx, slices.Collect(maps.Keys(s.tables)))
-	if err == nil {
-		s.regain(now, r, func(t *record.Table) bool {
-			return !slices.Contains(open, t.Name) && (now.Sides.Table(t.Name) != nil || !slices.Contains(now.Sides.Closed, t.Name))
-		})
-	}
-	return err
 }
 
 // confirmTables fails unless the target bears out that no table outside the plan is served there.

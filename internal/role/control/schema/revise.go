@@ -49,8 +49,10 @@ func (f *Follower) reviseBy(ctx context.Context, now schedule.Situation, decide 
 	if err != nil || len(r.Names()) == 0 && !r.Restart {
 		return err
 	}
-	if err := f.allowForLostRevisions(ctx, now, s, &r); err != nil {
-		return err
+	if len(r.Define) > 0 { // A new plan must not be made from one that the record has gone back to.
+		if err := f.warden.ConfirmPlan(ctx, now); err != nil {
+			return err
+		}
 	}
 	if state := f.term.Latest(); state.Generation != now.State.Generation || state.Switch != nil {
 		return migration.ErrOvertaken
@@ -96,17 +98,6 @@ func (f *Follower) reviseBy(ctx context.Context, now schedule.Situation, decide 
 		}
 	}
 	return store(migration.Revised{Revision: r, Generation: now.State.Generation, Plan: revised, Heads: heads, Bookmark: bookmark, SchemaMark: schemaMark, Moves: fieldMoves(now, r)})
-}
-
-// allowForLostRevisions keeps a new plan from taking the number of one that was lost, or fields that it had moved.
-func (f *Follower) allowForLostRevisions(ctx context.Context, now schedule.Situation, s catalog, r *migration.Revision) error {
-	if len(r.Define) == 0 {
-		return nil
-	}
-	if err := f.warden.ConfirmPlan(ctx, now); err != nil {
-		return err
-	}
-	return f.regainFields(ctx, now, s, r)
 }
 
 // reshape prepares both sides for the new definitions, and returns the plan

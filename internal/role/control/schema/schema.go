@@ -153,9 +153,6 @@ func (f *Follower) Inspect(ctx context.Context, now schedule.Situation) error {
 	if now.State.Rescue.LeftTarget() { // It is followed once the target has rejoined.
 		return nil
 	}
-	if err := f.followPastFinish(ctx, now); err != nil {
-		return err
-	}
 	joining, halting := false, false
 	err := f.reviseIndexes(ctx, now, func(now schedule.Situation, s catalog) (migration.Revision, error) {
 		f.term.Notices.Block("schema", s.obstacles(now)...)

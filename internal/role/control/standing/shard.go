@@ -65,17 +65,6 @@ func Relapsed(shards []Shard) bool {
 	return slices.ContainsFunc(shards, func(s Shard) bool { return s.Prepared() && s.Fence.Step != side.Retired || s.Unfinished })
 }
 
-// FinishHasRun reports whether the sides show a migration's finish, whatever the record says.
-func FinishHasRun(migration string, source, target []Shard) bool {
-	if !source[0].Absent() {
-		return source[0].Fence.Step == side.Retired
-	}
-	// A later wave has replaced the source's fence, and keeps the tables closed. A target that has the
-	// migration's revisions and no fence of it has left it as the live side. MongoDB forgets those, but PostgreSQL lists what has finished.
-	occupant := source[0].Occupant
-	return target[0].Absent() && occupant != nil && occupant.Closed && (PlanRevision(target) != 0 || slices.Contains(occupant.Earlier, migration))
-}
-
 // PlanRevision returns the latest revision of the plan that any shard has had.
 func PlanRevision(shards []Shard) (latest uint64) {
 	for _, s := range shards {

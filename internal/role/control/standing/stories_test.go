@@ -120,16 +120,6 @@ func TestARecordThatIsBehind(t *testing.T) {
 		{name: "revisions and a cutover", scene: sides(side.Source, at(3, side.Standby), revised(at(3, side.Live))), want: "ahead revision-5"},
 		{name: "revisions that it knows of", scene: sides(side.Source, live, revised(standby)).halted(plan.RecordBehind).with(func(s *scene) { s.State.Halt.Revision = 5 })},
 	})
-	for want, pairs := range map[bool][][2]Shard{
-		true:  {{at(2, side.Retired), absent}, {in("next", true), revised(absent)}, {afterFinish, absent}},
-		false: {{standby, live}, {silent, absent}, {in("next", true), absent}, {in("next", false), revised(absent)}, {absent, revised(absent)}, {in("next", true), revised(live)}},
-	} {
-		for _, pair := range pairs {
-			if FinishHasRun("now", pair[:1], pair[1:]) != want {
-				t.Errorf("FinishHasRun(%+v) is not %t", pair, want)
-			}
-		}
-	}
 }
 
 func TestATargetThatHasGoneBack(t *testing.T) {

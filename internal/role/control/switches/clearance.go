@@ -195,6 +195,9 @@ func (s *Switcher) lookAgain(ctx context.Context, now schedule.Situation, o orde
 	group.Go(func() error {
 		return describeFailure("the closed side may have lost data", s.warden.Vouch(ctx, now, now.State.Live.Other()))
 	})
+	group.Go(func() error {
+		return describeFailure("the target cannot keep the plan", s.warden.DepositBeforeCutover(ctx, now))
+	})
 	group.Go(func() error { // With a shard down, the others would be frozen for nothing.
 		_, err := duty.Heads(ctx, now.Direction.Live)
 		return describeFailure("the live side does not answer", err)

@@ -47,6 +47,9 @@ func (w *Warden) Discharge(ctx context.Context, state *plan.State, p *plan.Plan,
 				return err
 			}
 		}
+		if err := w.depositAtEnd(ctx, state, p, role, s); err != nil {
+			return err
+		}
 		if err := s.Retire(ctx, role == state.Live); err != nil || !state.SourceLeft || s.As.TableFencer == nil {
 			return err
 		}
@@ -95,6 +98,7 @@ func (w *Warden) readmit(ctx context.Context, now schedule.Situation, role side.
 	if err == nil {
 		err = s.RenewLog(ctx, shard)
 	}
+	w.comparisons.of(role).Store(nil) // It may have lost its deposit too.
 	return err
 }
 

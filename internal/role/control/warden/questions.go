@@ -28,9 +28,14 @@ func (w *Warden) ask(ctx context.Context, now schedule.Situation, role side.Role
 }
 
 // InspectRecord halts the migration if a side is ahead of the control nodes' record, as after their disks were put back.
-// It fails if neither side answers.
+// The record then takes what the target's deposit has. It fails if neither side answers.
 func (w *Warden) InspectRecord(ctx context.Context) error {
-	_, err := w.inspectRecord(ctx, answers)
+	shards, err := w.inspectRecord(ctx, answers)
+	if len(shards) > 0 && answers(shards[len(shards)-1]) {
+		ctx, cancel := context.WithTimeout(ctx, otherSidePatience)
+		defer cancel()
+		_ = w.reconcile(ctx, side.Target) // Whatever depends on that asks again.
+	}
 	return err
 }
 
@@ -46,7 +51,13 @@ func (w *Warden) ConfirmRecord(ctx context.Context) error {
 func (w *Warden) ConfirmPlan(ctx context.Context, now schedule.Situation) error {
 	if standing.PlanRevision(Standings(ctx, now.Sides.Target)) > max(now.State.PlanRevision, now.State.MissedRevision()) {
 		return cmp.Or(w.InspectRecord(ctx), migration.ErrOvertaken)
-	} else if w.term.Latest().MissedRevision() != now.State.MissedRevision() {
+	}
+	if now.State.Halt.Is(plan.RecordBehind) {
+		if err := w.reconcile(ctx, side.Target); err != nil {
+			return err
+		}
+	}
+	if latest := w.term.Latest(); latest.MissedRevision() != now.State.MissedRevision() || !now.Sides.Matches(latest.State) {
 		return migration.ErrOvertaken
 	}
 	return nil
@@ -126,7 +137,9 @@ func (w *Warden) InspectTarget(ctx context.Context, opened migration.Attempt, as
 		return nil
 	}
 	if now.State.Halt.Is(plan.RecordBehind) {
-		if shards, _ := w.inspectRecord(ctx, answers); shards != nil && standing.AllLeft(shards) {
+		if c := w.compared(now.State, side.Target); c != nil && c.ended && standing.AllLeft(Standings(ctx, now.Sides.Target)) {
+			return nil // its finish has run
+		} else if shards, _ := w.inspectRecord(ctx, answers); shards != nil && standing.AllLeft(shards) {
 			return nil // they are in a later migration, and finish changes only the record
 		}
 	}

@@ -8,6 +8,7 @@
 //	lifecycle, waves      taking a side into a migration and out of it, and out of earlier ones once more
 //	former                a server that is no longer the source's primary
 //	bookmarks, marks      what is stored so that a loss will show
+//	deposits              the copy of the record that both databases keep
 //	losses, sealed        what is not served, and accept-loss
 package warden
 
@@ -40,6 +41,8 @@ type Warden struct {
 	// open is the term's, but in the warden of a former primary.
 	open  side.Opener
 	marks marks
+	// comparisons has the latest of each side's deposit with the record.
+	comparisons comparisons
 	// acting has, for each side, the lock under which a round changes it.
 	acting map[side.Role]chansync.Lock
 	// opening is shared by the calls that may open a finished migration's tables with older fields.
@@ -61,9 +64,9 @@ func New(ctx context.Context, term *duty.Term) (*Warden, error) {
 // Start starts each side's loop. They run while the migration is halted or paused, and after its end.
 func (w *Warden) Start(ctx context.Context) {
 	w.term.Go(func() { w.tryKey(ctx) })
-	w.term.Loop(ctx, w.watchPresent(side.Source), w.watchPast(side.Source, "close the source's moved tables again"), w.tendingEndedSource())
+	w.term.Loop(ctx, w.watchPresent(side.Source), w.watchPast(side.Source, "close the source's moved tables again"), w.tendingEndedSource(), w.depositing(side.Source))
 	w.term.Loop(ctx, duty.Chore{What: "close the source's former primary", Needs: duty.NoSide, Pace: untilGone, Do: w.closeFormer})
-	w.term.Loop(ctx, w.watchPresent(side.Target), w.watchPast(side.Target, "close the ended migration's target again"))
+	w.term.Loop(ctx, w.watchPresent(side.Target), w.watchPast(side.Target, "close the ended migration's target again"), w.depositing(side.Target))
 }
 
 // watchPresent leaves the other side's silence to that one's loop, and a loss to the halt or the job that it leads to.

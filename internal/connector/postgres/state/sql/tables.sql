@@ -73,6 +73,9 @@ ALTER TABLE _tidemark.grants
 -- The row security that each retired table had of its own.
 CREATE TABLE IF NOT EXISTS _tidemark.row_security (member oid NOT NULL, enabled boolean NOT NULL, forced boolean NOT NULL);
 
+-- At most one row: the control nodes' sealed copy of their record.
+CREATE TABLE IF NOT EXISTS _tidemark.deposit (id text PRIMARY KEY, rank bigint NOT NULL, sealed bytea NOT NULL);
+
 -- One row: the timeline that the positions in use belong to. A promotion starts a new one.
 CREATE TABLE IF NOT EXISTS _tidemark.history AS SELECT NULL::bigint AS timeline;
 
