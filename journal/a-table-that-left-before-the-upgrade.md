@@ -15,3 +15,7 @@ A repeated `leave` also put the name back in the state, which would have kept a 
 Nor is anything done after `finish`, for a table that has become unfit or whose name needs escaping on MongoDB, or for the gateway if the table left before the cutover. None of these was attempted.
 
 **Tests.** `TestTableThatLeftUnderAnEarlierReleaseHasOneSide`, and `TestTableThatLeftBeforeAnEarlierReleasesRollbackHasOneSide`, which is expected to fail.
+
+**Later: after a switch.** MongoDB's state still lists the collections that it has given the application. One of those that has documents, and whose table the source still has, now blocks a cutover and `finish`.
+Closing it unasked was turned down again, since it may be the one in use. `leave` closes it, and dropping the table keeps it. A rollback is not blocked: it changes nothing for that table, and may be urgent.
+That test now passes. After v0.5.0's `finish` the list is gone, and nothing is left to refuse, so `TestTableThatLeftAMigrationWhichAnEarlierReleaseFinishedHasOneSide` is expected to fail.

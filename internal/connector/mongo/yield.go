@@ -75,6 +75,7 @@ func (s *Side) Yield(ctx context.Context, attempt uint64, collections []string) 
 }
 
 // YieldAgain implements side.Yielder. A standby's empty collection is as a leave has left it.
+// One that the application has been given counts only if Config.Tables has its table.
 func (s *Side) YieldAgain(ctx context.Context, collections []string) error {
 	catalog, err := s.Catalog(ctx)
 	if err != nil {
@@ -86,7 +87,8 @@ func (s *Side) YieldAgain(ctx context.Context, collections []string) error {
 	}
 	var stale []string
 	for _, name := range collections {
-		if !slices.Contains(v.Collections, name) || shape.Placeholder(catalog[name]) {
+		counted := slices.Contains(v.Collections, name) || s.Tables[name] != nil && slices.Contains(v.Released, name)
+		if !counted || shape.Placeholder(catalog[name]) {
 			continue
 		}
 		if empty, err := s.IsEmpty(ctx, name); err != nil {

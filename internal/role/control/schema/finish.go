@@ -44,8 +44,11 @@ func (f *Follower) RefuseFinish(ctx context.Context) error {
 	if changed, err := f.followRights(ctx); changed || err != nil {
 		return cmp.Or(err, migration.ErrOvertaken)
 	}
+	reasons, err := f.refuseBothSides(ctx, now)
+	if err != nil {
+		return err
+	}
 	l, err := f.followLate(ctx)
-	var reasons []string
 	for _, name := range slices.Sorted(maps.Keys(l.tables)) {
 		reasons = append(reasons, fmt.Sprintf("table %q was made after the cutover and would stay on the source: %s; "+
 			"roll back and cut over again, or leave it with `%s`", name, l.tables[name], leaveCommand(name)))

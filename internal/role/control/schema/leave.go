@@ -29,6 +29,9 @@ func leaveCommand(name string) string { return human.Command("leave", name) }
 
 // Leave does all of api.Leave that needs no pause, and returns the tables that a live target has yet to give back.
 func (f *Follower) Leave(ctx context.Context, names []string) (served []string, _ error) {
+	if err := f.leaveAgain(ctx, names); err != nil {
+		return nil, err
+	}
 	now, err := f.term.Running(ctx)
 	if err != nil {
 		return nil, err

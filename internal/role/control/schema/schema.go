@@ -185,6 +185,10 @@ func (f *Follower) Inspect(ctx context.Context, now schedule.Situation) error {
 		return err
 	}
 	err = errors.Join(err, f.inspectCollections(ctx, now))
+	if now.State = f.term.Latest().State; now.Sides.Matches(now.State) {
+		_, unseen := f.refuseBothSides(ctx, now)
+		err = errors.Join(err, unseen)
+	}
 	_, unread := f.followRights(ctx)
 	return errors.Join(err, unread)
 }
