@@ -22,11 +22,11 @@ func DepositOf(p *Plan, state *State) Deposit {
 }
 
 func (p *Plan) withURLs(replace func(string) string) *Plan {
-	if p == nil {
-		return nil
-	}
 	c := *p
-	c.File.Source.URL, c.File.Target.URL, c.Elsewhere = replace(p.File.Source.URL), replace(p.File.Target.URL), p.Elsewhere.withURLs(replace)
+	c.File.Source.URL, c.File.Target.URL, c.Stores = replace(p.File.Source.URL), replace(p.File.Target.URL), slices.Clone(p.Stores)
+	for i, store := range c.Stores {
+		c.Stores[i].Endpoint.URL = replace(store.Endpoint.URL)
+	}
 	return &c
 }
 

@@ -27,24 +27,16 @@ type Plan struct {
 	NamesTakeovers bool `json:"names_takeovers,omitempty"`
 	// Partial says whether a table of the application's stays on the source: one that was left out at the start, or has left since. v0.5.0 did not note it.
 	Partial *bool `json:"partial,omitempty"`
-	// Moved has the tables that earlier migrations have finished moving to the same target.
-	Moved []*record.Table `json:"moved,omitempty"`
-	// MovedUsers has, by collection, the app_users of the migration that moved each of those.
-	MovedUsers map[string][]string `json:"moved_users,omitempty"`
-	// Closed names those of Moved, here and Elsewhere, that the source did not have open at the start. The others have been reopened, or came from another source.
-	Closed []string `json:"closed,omitempty"`
-	// Aborted has the tables of aborted migrations from the same source, which no later one has taken.
-	Aborted []Aborted `json:"aborted,omitempty"`
+	// Settled has a record of each table that no longer follows the live side, in the order in which they came to that.
+	Settled []Owned `json:"settled,omitempty"`
+	// Stores has the other targets that those name, latest first.
+	Stores []Store `json:"stores,omitempty"`
 	// Past has the cluster's latest migrations before this one, oldest first.
 	Past []Past `json:"past,omitempty"`
-	// PastRead says that Past and Closed have been read from the databases.
+	// PastRead says that Past and what is Closed have been read from the databases.
 	PastRead bool `json:"past_read,omitempty"`
-	// Elsewhere is the Legacy of earlier migrations to another target. It stands again if this one is aborted.
-	Elsewhere *Plan `json:"elsewhere,omitempty"`
-	// TargetPlace, if set, is the place that the target has kept from those migrations, and with it the evidence of what it holds.
+	// TargetPlace, if set, is the place that the target has kept from earlier migrations, and with it the evidence of what it holds.
 	TargetPlace string `json:"target_place,omitempty"`
-	// Stayed names the tables that the source lacks, and whose collections a live target has kept for plain drivers.
-	Stayed []string `json:"stayed,omitempty"`
 	// Bans bound the gateways on the target. They come from the source for the tables that move under `fence: gateway`, and pass from wave to wave.
 	Bans side.Bans `json:"bans,omitempty"`
 	// Quiet has the latest run of revisions that the sides do not hear of.
@@ -81,7 +73,7 @@ func (p *Plan) KnowsPast() bool { return p.NamesTakeovers || p.PastRead || len(p
 func (p *Plan) Config(role side.Role) side.Config {
 	endpoint, place, movedUsers := p.File.Source, Place(p.Migration, role), map[string][]string(nil)
 	if role == side.Target {
-		endpoint, place, movedUsers = p.File.Target, cmp.Or(p.TargetPlace, place), p.MovedUsers
+		endpoint, place, movedUsers = p.File.Target, cmp.Or(p.TargetPlace, place), p.movedUsers()
 	}
 	return side.Config{
 		URL: endpoint.URL, AppUsers: endpoint.AppUsers, MovedUsers: movedUsers, Readers: endpoint.Readers, GatewayFence: endpoint.GatewayFence,

@@ -2,80 +2,15 @@ package plan
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/core/spec"
 )
-
-// Legacy returns what the next wave takes over once p's migration has ended, as
-// a plan with no tables of its own, or nil if nothing has moved.
-func (p *Plan) Legacy(finished bool) *Plan {
-	p = p.without(p.Tables) // those waves have been undone
-	if !finished && len(p.Moved) == 0 {
-		return p.Elsewhere
-	}
-	target := p.Config(side.Target)
-	legacy := &Plan{File: spec.File{Target: p.File.Target}, Placement: p.Placement, TargetPlace: target.Place, Moved: p.Moved, MovedUsers: map[string][]string{}, Elsewhere: p.Elsewhere}
-	maps.Copy(legacy.MovedUsers, p.MovedUsers)
-	if finished {
-		legacy.Moved = slices.Concat(p.Moved, p.Tables)
-		for _, t := range p.Tables {
-			legacy.MovedUsers[t.Collection] = target.GatewayUsers()
-		}
-	}
-	return legacy
-}
-
-// Except returns a Legacy without the part of one target, which is p itself or one that is Elsewhere.
-func (p *Plan) Except(part *Plan) *Plan {
-	switch p {
-	case nil:
-		return nil
-	case part:
-		return p.Elsewhere
-	}
-	rest := *p
-	rest.Elsewhere = p.Elsewhere.Except(part)
-	return &rest
-}
-
-// without returns p with no earlier wave's table that has the name of one of these.
-func (p *Plan) without(tables []*record.Table) *Plan {
-	if p == nil {
-		return nil
-	}
-	rest := *p
-	rest.Moved = slices.DeleteFunc(slices.Clone(p.Moved), func(moved *record.Table) bool {
-		return slices.ContainsFunc(tables, func(t *record.Table) bool { return t.Name == moved.Name })
-	})
-	if rest.Elsewhere = p.Elsewhere.without(tables); rest.Elsewhere != nil && len(rest.Elsewhere.Moved) == 0 {
-		rest.Elsewhere = rest.Elsewhere.Elsewhere
-	}
-	return &rest
-}
-
-// ForgetElsewhere has no other target serve a table's name, which is now the source's.
-func (p *Plan) ForgetElsewhere(t *record.Table) {
-	p.Elsewhere = p.without([]*record.Table{t}).Elsewhere
-}
-
-// LeavesTables reports whether Partial is known to hold.
-func (p *Plan) LeavesTables() bool { return p.Partial != nil && *p.Partial }
-
-// MovedNames names the tables that earlier migrations have moved to any target.
-func (p *Plan) MovedNames() (names []string) {
-	for ; p != nil; p = p.Elsewhere {
-		names = append(names, record.Names(record.WithEmbedded(p.Moved))...)
-	}
-	return names
-}
 
 // Clash returns the problem with a table that would take the name or the collection of one of Moved, or nil.
 func (p *Plan) Clash(t *record.Table) *side.Problem {
-	for _, moved := range record.WithEmbedded(p.Moved) {
+	for _, moved := range record.WithEmbedded(p.Moved()) {
 		if moved.Name == t.Name {
 			return &side.Problem{
 				Table: t.Name, Text: "an earlier migration moved a table of that name, which the gateways serve from the target",
@@ -120,15 +55,15 @@ func (p *Plan) PastAfter(last *State) []Past {
 // ClosedAfter names the tables that are closed on the source for good, once p's migration has ended with a side live.
 func (p *Plan) ClosedAfter(live side.Role) []string {
 	if live != side.Target {
-		return p.Closed
+		return p.Closed()
 	}
-	return slices.Concat(p.Closed, record.Names(record.WithEmbedded(p.Tables)))
+	return slices.Concat(p.Closed(), record.Names(record.WithEmbedded(p.Tables)))
 }
 
 // ConfigOf returns what opens one of p's sides as a past migration's.
 func (p *Plan) ConfigOf(past Past, role side.Role) side.Config {
 	config := p.Config(role)
 	config.Migration, config.Excluded, config.GatewayFence = past.Migration, past.Excluded, role == side.Target && past.GatewayFence
-	config.Tables = slices.DeleteFunc(slices.Concat(p.Moved, p.Tables), func(t *record.Table) bool { return !slices.Contains(past.Moved, t.Name) })
+	config.Tables = slices.DeleteFunc(slices.Concat(p.Moved(), p.Tables), func(t *record.Table) bool { return !slices.Contains(past.Moved, t.Name) })
 	return config
 }

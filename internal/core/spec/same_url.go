@@ -35,6 +35,9 @@ func publicPart(url string) (u publicURL) {
 	return u
 }
 
+// Place returns the hosts and the database of a URL.
+func Place(url string) string { return publicPart(url).place }
+
 // SamePlace reports whether two URLs name the same hosts and database, whatever their logins and other options.
 func SamePlace(a, b string) bool { return publicPart(a).place == publicPart(b).place }
 

@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -14,22 +16,45 @@ import (
 // No plan follows them, so it does.
 type aborted struct {
 	source *backend
+	group
 	// tables is replaced, and never changed.
 	tables atomic.Pointer[map[string]*record.Table]
 }
 
-// addAborted has a view serve its plan's Aborted, as the view before it last knew them.
+// group has the tables that the source owns for the same users.
+type group struct {
+	planned []*record.Table
+	users   []string
+	// left says that they have left the plan's own migration.
+	left bool
+}
+
+func groupsOf(p *plan.Plan) (groups []group) {
+	for _, o := range p.Settled {
+		if o.Owner != side.Source {
+			continue
+		}
+		i := slices.IndexFunc(groups, func(g group) bool { return g.left == p.HasLeft(o) && slices.Equal(g.users, o.Users) })
+		if i < 0 {
+			i, groups = len(groups), append(groups, group{users: o.Users, left: p.HasLeft(o)})
+		}
+		groups[i].planned = append(groups[i].planned, o.Table)
+	}
+	return groups
+}
+
+// addAborted has a view serve the tables that its plan's source owns, as the view before it last knew them.
 func (g *gateway) addAborted(v, old *view) {
-	for i, left := range v.plan.Aborted {
+	for i, left := range groupsOf(v.plan) {
 		config := v.plan.Config(side.Source)
-		config.Migration, config.Tables, config.AppUsers = "", left.Tables, left.Users
-		tables := record.Apart(left.Tables)
-		a := &aborted{source: g.newBackend(side.Source, config, nil)}
+		config.Migration, config.Tables, config.AppUsers = "", left.planned, left.users
+		tables := record.Apart(left.planned)
+		a := &aborted{source: g.newBackend(side.Source, config, nil), group: left}
 		a.source.unplanned = true
-		if a.learn(tables); old.plan != nil && old.plan.Migration == v.plan.Migration && i < len(old.aborted) && len(old.plan.Aborted[i].Tables) == len(left.Tables) {
+		if a.learn(tables); old.plan != nil && old.plan.Migration == v.plan.Migration && i < len(old.aborted) && slices.Equal(record.Names(old.aborted[i].planned), record.Names(left.planned)) {
 			a.tables.Store(old.aborted[i].tables.Load())
 		}
-		if left.Left {
+		if left.left {
 			v.left = a.source
 		}
 		v.aborted = append(v.aborted, a)

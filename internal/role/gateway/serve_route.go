@@ -74,7 +74,7 @@ func (g *gateway) settledSide(ctx context.Context, state routeState, table strin
 		return side.Source, nil
 	}
 	tables := record.Apart(p.Tables)
-	planned, moved := record.Names(tables), slices.Concat(p.MovedNames(), p.Stayed)
+	planned, moved := record.Names(tables), p.OwnedBy(side.Target)
 	if all := slices.Concat(planned, moved); !slices.Contains(all, table) && len(p.Tables) > 0 && p.Tables[0].Columns[0].Native != "" {
 		if i := slices.IndexFunc(all, func(name string) bool { return plainName(name) == plainName(table) }); i >= 0 {
 			table = all[i]
@@ -97,12 +97,8 @@ func (g *gateway) settledSide(ctx context.Context, state routeState, table strin
 // hasMovedPartitions reports whether a target serves any partitioned table.
 func (s routeState) hasMovedPartitions() bool {
 	partitioned := func(t *record.Table) bool { return len(t.Parts) > 0 }
-	for p := s.plan; p != nil; p = p.Elsewhere {
-		if slices.ContainsFunc(record.WithEmbedded(p.Moved), partitioned) {
-			return true
-		}
-	}
-	return s.Live == side.Target && slices.ContainsFunc(record.WithEmbedded(s.plan.Tables), partitioned)
+	return slices.ContainsFunc(record.WithEmbedded(s.plan.MovedAnywhere()), partitioned) ||
+		s.Live == side.Target && slices.ContainsFunc(record.WithEmbedded(s.plan.Tables), partitioned)
 }
 
 // plainName leaves out of a PostgreSQL table's name what it can be written with or without.

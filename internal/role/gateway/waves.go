@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -10,8 +11,9 @@ import (
 // addMoved has a view serve the tables of earlier waves from their targets, whichever side is live. Of two with one name, it serves the later.
 func (g *gateway) addMoved(v *view) {
 	v.moved = map[*record.Table]*backend{}
-	for p, target := v.plan, v.sides[side.Target]; p != nil; p, target = p.Elsewhere, nil {
-		for _, t := range slices.Backward(record.Apart(p.Moved)) {
+	target := v.sides[side.Target]
+	for _, p := range slices.Concat([]*plan.Plan{v.plan}, v.plan.Elsewhere()) {
+		for _, t := range slices.Backward(record.Apart(p.Moved())) {
 			if v.tables[t.Name] != nil {
 				continue
 			}
@@ -22,6 +24,7 @@ func (g *gateway) addMoved(v *view) {
 			}
 			v.tables[t.Name], v.moved[t] = t, target
 		}
+		target = nil
 	}
 }
 

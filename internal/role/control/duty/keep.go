@@ -51,7 +51,7 @@ func (t *Term) noteHorizons() Chore {
 
 func evict(role side.Role, needs Needs) Chore {
 	return upkeep("end abandoned transactions on the "+string(role), needs, evictInterval, func(ctx context.Context, now schedule.Situation) error {
-		serves := role == now.State.Live || needs == EndedTarget || role == side.Target && len(now.Sides.Moved) > 0
+		serves := role == now.State.Live || needs == EndedTarget || role == side.Target && now.Sides.HasMoved()
 		if keeper := now.Sides.Side(role).As.Keeper; keeper != nil && serves {
 			return keeper.EndAbandoned(ctx)
 		}

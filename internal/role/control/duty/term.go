@@ -135,7 +135,7 @@ func (t *Term) Decide(ctx context.Context, now schedule.Situation, event migrati
 
 // Blame decides what to do about a shard that has lost data or log.
 func (t *Term) Blame(ctx context.Context, now schedule.Situation, fault schedule.Fault) error {
-	return t.Decide(ctx, now, migration.ShardFaulted{Fault: fault.Fault, Generation: fault.Generation, Job: fault.Job, Moved: len(now.Sides.Moved) > 0})
+	return t.Decide(ctx, now, migration.ShardFaulted{Fault: fault.Fault, Generation: fault.Generation, Job: fault.Job, Moved: now.Sides.HasMoved()})
 }
 
 // Save stores the progress as it now stands. During a switch it stores nothing.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -159,7 +158,7 @@ func (g *Guard) AcceptLostRowsAfterEnd(ctx context.Context) (api.RepairReport, e
 	} else if !state.Over() || p.Migration != state.Migration {
 		return api.RepairReport{}, migration.ErrOvertaken
 	}
-	served := map[side.Role][]*record.Table{side.Target: slices.Clone(p.Moved)}
+	served := map[side.Role][]*record.Table{side.Target: p.Moved()}
 	served[state.Live] = append(served[state.Live], p.Tables...)
 	var nodes int64
 	var failure error

@@ -19,7 +19,7 @@ func (l *Leader) findExpressions(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	tables := slices.Clone(p.Moved)
+	tables := p.Moved()
 	if state := l.term.Latest(); state.Stage == plan.Ended && state.Live == side.Target {
 		tables = append(tables, p.Tables...)
 	}

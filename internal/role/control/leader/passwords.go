@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/api"
@@ -33,9 +34,11 @@ func (l *Leader) ChangePasswords(ctx context.Context, file spec.File) (api.Nothi
 		given  string
 	}
 	logins := []login{{p, side.Source, &p.File.Source.URL, file.Source.URL}, {p, side.Target, &p.File.Target.URL, file.Target.URL}}
-	for earlier := p.Elsewhere; earlier != nil; earlier = earlier.Elsewhere {
-		if spec.SameButForSecrets(earlier.File.Target.URL, file.Target.URL) { // The file is that of a finished wave.
-			logins = []login{{earlier, side.Target, &earlier.File.Target.URL, file.Target.URL}}
+	for _, earlier := range p.Elsewhere() {
+		if url := earlier.File.Target.URL; spec.SameButForSecrets(url, file.Target.URL) { // The file is that of a finished wave.
+			i := slices.IndexFunc(p.Stores, func(store plan.Store) bool { return store.Endpoint.URL == url })
+			earlier.File.Target.URL = file.Target.URL
+			logins = []login{{earlier, side.Target, &p.Stores[i].Endpoint.URL, file.Target.URL}}
 		}
 	}
 	changed := false

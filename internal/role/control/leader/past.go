@@ -49,7 +49,7 @@ func (l *Leader) completePlan(ctx context.Context) error {
 	defer cancel()
 	running := l.term.Latest().Stage == plan.Running
 	p, err := l.term.Plan(ctx)
-	if err != nil || p.KnowsPast() || !running && len(p.Moved) == 0 {
+	if err != nil || p.KnowsPast() || !running && !p.HasMoved() {
 		return err
 	}
 	source, err := l.term.Open(ctx, p.Config(side.Source))
@@ -73,12 +73,12 @@ func (l *Leader) completePlan(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	open, err := source.As.TableFencer.StillOpen(ctx, record.Names(p.Moved))
+	open, err := source.As.TableFencer.StillOpen(ctx, record.Names(p.Moved()))
 	if err == nil && running { // The fence is read last, so it vouches for what the source has shown.
 		_, err = source.Fence(ctx, 0)
 	}
 	finished, aborted := onSource.Earlier, onTarget.Earlier
-	if errors.Is(err, side.ErrNotPrepared) && len(p.Moved) > 0 {
+	if errors.Is(err, side.ErrNotPrepared) && p.HasMoved() {
 		known := slices.Concat(finished, aborted)
 		if fence, _ := target.Fence(ctx, 0); fence.Step == side.Retired || slices.Contains(known, p.Migration) {
 			return err // It is the record that has gone back.
@@ -99,11 +99,11 @@ func (l *Leader) completePlan(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	p.Closed = slices.DeleteFunc(record.Names(p.Moved), func(name string) bool { return slices.Contains(open, name) })
+	p.NoteClosed(slices.DeleteFunc(record.Names(p.Moved()), func(name string) bool { return slices.Contains(open, name) }))
 	// No store says which wave moved which table, and ending one again with the others' tables changes nothing in those.
-	addPast(p, finished, plan.Past{Live: side.Target, Moved: p.Closed})
+	addPast(p, finished, plan.Past{Live: side.Target, Moved: p.Closed()})
 	addPast(p, aborted, plan.Past{Live: side.Source})
-	if len(p.Past)+len(p.Moved) > 0 {
+	if len(p.Past) > 0 || p.HasMoved() {
 		p.Revision, p.PastRead = p.Revision+1, true
 		_, err = l.term.Apply(ctx, migration.PastFound{Plan: p})
 	}

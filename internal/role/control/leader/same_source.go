@@ -13,11 +13,14 @@ import (
 )
 
 // followAborted has a plan take over the tables that aborted migrations have left on its source, or warns that it has another.
-func (l *Leader) followAborted(ctx context.Context, p, latest *plan.Plan, live side.Role) ([]side.Problem, error) {
-	left := latest.AbortedAfter(live, p)
+func (l *Leader) followAborted(ctx context.Context, p, latest, ended *plan.Plan) ([]side.Problem, error) {
+	var left []plan.Owned
 	var tables []*record.Table
-	for _, aborted := range left {
-		tables = append(tables, aborted.Tables...)
+	taken := record.Names(record.WithEmbedded(p.Tables))
+	for _, o := range ended.Settled {
+		if o.Owner == side.Source && !slices.Contains(taken, o.Name) {
+			left, tables = append(left, o), append(tables, o.Table)
+		}
 	}
 	if len(tables) == 0 {
 		return nil, nil
@@ -32,7 +35,7 @@ func (l *Leader) followAborted(ctx context.Context, p, latest *plan.Plan, live s
 			Fix:  "give source.url that database, if this is to be its next wave", Warning: true,
 		}}, nil
 	}
-	p.Aborted = left
+	p.Settled = append(p.Settled, left...)
 	return nil, nil
 }
 

@@ -33,17 +33,21 @@ func (l *Leader) followWaves(ctx context.Context, p *plan.Plan, state *plan.Stat
 		return nil, err
 	}
 	p.Past = latest.PastAfter(state)
-	p.Stayed = slices.DeleteFunc(slices.Clone(latest.Stayed), func(name string) bool { return slices.Contains(record.Names(record.WithEmbedded(p.Tables)), name) })
-	warnings, err := l.followAborted(ctx, p, latest, state.Live)
+	ended, own := latest.Ended(state.Live), record.Names(record.WithEmbedded(p.Tables))
+	for _, o := range ended.Settled {
+		if o.Table == nil && !slices.Contains(own, o.Name) {
+			p.Settled = append(p.Settled, o)
+		}
+	}
+	warnings, err := l.followAborted(ctx, p, latest, ended)
 	if err != nil {
 		return nil, err
 	}
-	problems, err := l.followMoved(ctx, p, latest, state)
+	problems, err := l.followMoved(ctx, p, latest, ended.Elsewhere(), state)
 	if err == nil {
 		err = l.noteClosedElsewhere(ctx, p, latest, state)
 	}
 	p.Bans = side.Bans{}
-	own := record.Names(record.WithEmbedded(p.Tables))
 	for _, name := range p.MovedNames() {
 		if users, bound := latest.Bans[name]; bound && !slices.Contains(own, name) {
 			p.Bans[name] = users
@@ -53,24 +57,25 @@ func (l *Leader) followWaves(ctx context.Context, p *plan.Plan, state *plan.Stat
 }
 
 // followMoved has a plan take over what earlier migrations have moved to its target, and returns the problems with that.
-func (l *Leader) followMoved(ctx context.Context, p, latest *plan.Plan, state *plan.State) ([]side.Problem, error) {
-	legacy := latest.Legacy(state.Live == side.Target)
+func (l *Leader) followMoved(ctx context.Context, p, latest *plan.Plan, legacy []*plan.Plan, state *plan.State) ([]side.Problem, error) {
 	earlier, held, err := l.wavesToTarget(ctx, p, legacy)
 	if err != nil {
 		return nil, fmt.Errorf("ask the target for an earlier migration's collections: %w", err)
 	}
 	var warnings []side.Problem
-	if earlier != legacy {
+	if len(legacy) > 0 && earlier != legacy[0] {
 		warnings = []side.Problem{{
 			Text: fmt.Sprintf("the target is not the store to which an earlier migration moved table %q, so the gateways will serve that migration's tables apart, "+
-				"and none whose name this one takes", legacy.Moved[0].Name),
+				"and none whose name this one takes", legacy[0].Moved()[0].Name),
 			Fix: "give target.url that store, if this is to be its next wave", Warning: true,
 		}}
 	}
-	if p.Elsewhere = legacy.Except(earlier); earlier == nil {
+	for _, part := range legacy {
+		p.Inherit(part, part == earlier)
+	}
+	if earlier == nil {
 		return warnings, nil
 	}
-	p.Moved, p.MovedUsers, p.TargetPlace = earlier.Moved, earlier.MovedUsers, earlier.TargetPlace
 	var reclosing []string
 	if state.Reclosing {
 		reclosing = latest.ClosedAfter(state.Live)
@@ -84,15 +89,15 @@ func (l *Leader) followMoved(ctx context.Context, p, latest *plan.Plan, state *p
 
 // wavesToTarget finds a plan's target among those of a legacy, and returns that one's part and what it holds of it, or nil.
 // A URL counts first, since sameStore may take the target for one that is gone.
-func (l *Leader) wavesToTarget(ctx context.Context, p, legacy *plan.Plan) (*plan.Plan, map[string]string, error) {
-	for earlier := legacy; earlier != nil; earlier = earlier.Elsewhere {
+func (l *Leader) wavesToTarget(ctx context.Context, p *plan.Plan, legacy []*plan.Plan) (*plan.Plan, map[string]string, error) {
+	for _, earlier := range legacy {
 		if spec.SamePlace(earlier.File.Target.URL, p.File.Target.URL) {
-			held, err := l.holdings(ctx, p, earlier.Moved)
+			held, err := l.holdings(ctx, p, earlier.Moved())
 			return earlier, held, err
 		}
 	}
-	for earlier := legacy; earlier != nil; earlier = earlier.Elsewhere {
-		held, err := l.holdings(ctx, p, earlier.Moved)
+	for _, earlier := range legacy {
+		held, err := l.holdings(ctx, p, earlier.Moved())
 		if err != nil {
 			return nil, nil, err
 		}
@@ -106,9 +111,10 @@ func (l *Leader) wavesToTarget(ctx context.Context, p, legacy *plan.Plan) (*plan
 // clashes refuses each table that would take the name or the collection of one that the target serves, though that be empty.
 // The moved table itself may move again, once it has been reopened on the source.
 func (l *Leader) clashes(ctx context.Context, p, latest *plan.Plan, live side.Role, held map[string]string) (problems []side.Problem, err error) {
-	served := plan.Plan{Moved: slices.DeleteFunc(slices.Clone(p.Moved), func(t *record.Table) bool { return held[t.Collection] == "" })}
+	served := *p
+	served.Unsettle(func(o plan.Owned) bool { return o.Table == nil || held[o.Table.Collection] == "" })
 	closed := latest.ClosedAfter(live)
-	reopened := slices.DeleteFunc(slices.Clone(served.Moved), func(moved *record.Table) bool {
+	reopened := slices.DeleteFunc(served.Moved(), func(moved *record.Table) bool {
 		return !slices.Contains(closed, moved.Name) || !among(p.Tables, moved) ||
 			!slices.ContainsFunc(p.Tables, func(t *record.Table) bool { return t.Name == moved.Name && t.Collection == moved.Collection })
 	})
@@ -116,7 +122,7 @@ func (l *Leader) clashes(ctx context.Context, p, latest *plan.Plan, live side.Ro
 		if same, err := l.sameSource(ctx, p, latest, reopened); err != nil {
 			return nil, err
 		} else if same {
-			served.Moved = slices.DeleteFunc(served.Moved, func(t *record.Table) bool { return slices.Contains(reopened, t) })
+			served.Unsettle(func(o plan.Owned) bool { return slices.Contains(reopened, o.Table) })
 		}
 	}
 	for _, t := range p.Tables {
@@ -128,28 +134,31 @@ func (l *Leader) clashes(ctx context.Context, p, latest *plan.Plan, live side.Ro
 	return problems, nil
 }
 
-// noteClosed fills in a plan's Closed. A table that is open on the source and gone from the target is no longer moved.
+// noteClosed notes which of a plan's moved tables are closed. A table that is open on the source and gone from the target is no longer moved.
 // Those that are still to be closed again after a restore count as closed.
 func (l *Leader) noteClosed(ctx context.Context, p *plan.Plan, held map[string]string, reclosing []string) error {
 	return l.askSource(ctx, p, func(ctx context.Context, source *side.Capabilities) error {
 		if source.TableFencer == nil {
 			return nil
 		}
-		moved := record.Names(record.WithEmbedded(p.Moved))
-		open, err := source.TableFencer.StillOpen(ctx, moved)
-		p.Closed = slices.DeleteFunc(moved, func(name string) bool { return slices.Contains(open, name) && !slices.Contains(reclosing, name) })
-		p.Moved = slices.DeleteFunc(slices.Clone(p.Moved), func(t *record.Table) bool { return held[t.Collection] == "" && !slices.Contains(p.Closed, t.Name) })
+		moved := p.Moved()
+		names := record.Names(record.WithEmbedded(moved))
+		open, err := source.TableFencer.StillOpen(ctx, names)
+		p.NoteClosed(slices.DeleteFunc(names, func(name string) bool { return slices.Contains(open, name) && !slices.Contains(reclosing, name) }))
+		p.Unsettle(func(o plan.Owned) bool {
+			return slices.Contains(moved, o.Table) && held[o.Table.Collection] == "" && !slices.Contains(o.Closed, o.Name)
+		})
 		return err
 	})
 }
 
-// noteClosedElsewhere adds to a plan's Closed the tables that have gone from its source to other targets, and have not been reopened.
+// noteClosedElsewhere adds to those the tables that have gone from its source to other targets, and have not been reopened.
 func (l *Leader) noteClosedElsewhere(ctx context.Context, p, latest *plan.Plan, state *plan.State) error {
 	var tables []*record.Table
-	closed := latest.ClosedAfter(state.Live)
-	for other := p.Elsewhere; other != nil; other = other.Elsewhere {
-		for _, t := range record.WithEmbedded(other.Moved) {
-			if slices.Contains(closed, t.Name) && !slices.Contains(p.Closed, t.Name) {
+	closed, here := latest.ClosedAfter(state.Live), p.Closed()
+	for _, other := range p.Elsewhere() {
+		for _, t := range record.WithEmbedded(other.Moved()) {
+			if slices.Contains(closed, t.Name) && !slices.Contains(here, t.Name) {
 				tables = append(tables, t)
 			}
 		}
@@ -166,12 +175,13 @@ func (l *Leader) noteClosedElsewhere(ctx context.Context, p, latest *plan.Plan, 
 		}
 		open, err := source.TableFencer.StillOpen(ctx, record.Names(tables))
 		for _, t := range tables {
-			if !slices.Contains(p.Closed, t.Name) && !slices.Contains(record.Names(record.WithEmbedded(p.Tables)), t.Name) && (state.Reclosing || !slices.Contains(open, t.Name)) {
-				p.Closed = append(p.Closed, t.Name)
+			if !slices.Contains(record.Names(record.WithEmbedded(p.Tables)), t.Name) && (state.Reclosing || !slices.Contains(open, t.Name)) {
+				here = append(here, t.Name)
 			} else if !state.Reclosing && slices.Contains(open, t.Name) {
 				p.ForgetElsewhere(t)
 			}
 		}
+		p.NoteClosed(here)
 		return err
 	})
 	if err != nil {
@@ -186,11 +196,11 @@ func (l *Leader) sameStore(ctx context.Context, p, earlier *plan.Plan, held map[
 	if len(held) == 0 {
 		return false, nil
 	}
-	before, err := l.holdings(ctx, earlier, earlier.Moved)
+	before, err := l.holdings(ctx, earlier, earlier.Moved())
 	if err != nil {
 		return true, unlessVouchedFor(p, side.Target, err)
 	}
-	return slices.ContainsFunc(earlier.Moved, func(t *record.Table) bool {
+	return slices.ContainsFunc(earlier.Moved(), func(t *record.Table) bool {
 		return held[t.Collection] != "" && held[t.Collection] == before[t.Collection]
 	}), nil
 }

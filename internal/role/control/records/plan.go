@@ -20,15 +20,16 @@ func (r *Records) Plan(ctx context.Context) (*plan.Plan, error) {
 }
 
 func (r *Records) openPlan(item kv.Item) (*plan.Plan, error) {
-	p := &plan.Plan{}
 	if item.Revision == 0 {
-		return p, nil
+		return &plan.Plan{}, nil
 	}
 	plain, err := r.sealer.Open(item.Value)
 	if err != nil {
 		return nil, fmt.Errorf("unseal the plan (every control node needs the same secret): %w", err)
 	}
-	return p, decode(planKey, plain, p)
+	var stored storedPlan
+	err = decode(planKey, plain, &stored)
+	return stored.upgraded(), err
 }
 
 // planText is the plan that was stored at one revision, in JSON.

@@ -169,7 +169,7 @@ func (r *Records) prepare(base Snapshot, token, by string, e *migration.Change) 
 	r.mu.Lock()
 	serial := max(base.Serial+1, r.heard+1, time.Now().UnixMicro())
 	r.mu.Unlock()
-	values := map[string]any{stateKey: storedState{State: *e.State, Token: token, Serial: serial, Version: versionOf(e.State)}}
+	values := map[string]any{stateKey: storedState{State: *e.State, Token: token, Serial: serial, Version: stateVersion}}
 	if e.Plan != nil {
 		values[planKey] = e.Plan
 	}

@@ -14,16 +14,8 @@ import (
 //	1  live_loss tells it
 //	2  halts have causes, and jobs pin their tables
 //	3  halts and jobs have kinds that an earlier release would act on wrongly, a target keeps its place from wave to wave, and moves of fields are on record
-//	4  there is a rescue, whose stranded writes an earlier release would overwrite
+//	4  there is a rescue, whose stranded writes an earlier release would overwrite, and the plan has a record of each table's owner
 const stateVersion = 4
-
-// versionOf returns the earliest version that says all of a state, so that the release before can read it wherever that is safe.
-func versionOf(state *plan.State) int {
-	if state.Rescue == nil {
-		return 3
-	}
-	return stateVersion
-}
 
 // storedState has a token by which a writer whose answer was lost knows its own write.
 type storedState struct {

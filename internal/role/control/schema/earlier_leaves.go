@@ -18,7 +18,7 @@ import (
 
 // unnoted lists the excluded tables to which the plan gives no side, and whose collections are among some.
 func unnoted(now schedule.Situation, collections []string) []string {
-	noted := slices.Concat(record.Names(now.Sides.LeftTables()), now.Sides.Stayed, now.Sides.MovedNames())
+	noted := slices.Concat(record.Names(now.Sides.LeftTables()), now.Sides.OwnedBy(side.Target))
 	return slices.DeleteFunc(slices.Clone(now.Sides.File.ExcludeTables), func(name string) bool {
 		return !slices.Contains(collections, collectionOfExcluded(now, name)) || slices.Contains(noted, name)
 	})

@@ -40,7 +40,7 @@ func newCollections(ctx context.Context, now schedule.Situation) ([]string, erro
 		return nil, nil
 	}
 	known := slices.Concat(now.State.Earlier, now.State.Left)
-	for _, t := range now.Sides.Moved {
+	for _, t := range now.Sides.Moved() {
 		known = append(known, t.Collection)
 	}
 	names, err := lister.Unmigrated(ctx, known)
@@ -192,7 +192,7 @@ func (f *Follower) leaveLate(ctx context.Context, names []string) error {
 		case l.tables[name] != "":
 			revised.LeaveOnSource(&record.Table{Name: name})
 		case l.collections[name] != "":
-			revised.Stayed = append(slices.Clip(revised.Stayed), name)
+			revised.LeaveOnTarget(name)
 		case now.State.Live == side.Target:
 			return errors.Join(fmt.Errorf("%q is no table or collection that would be left behind", name), failure)
 		}

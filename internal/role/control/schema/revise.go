@@ -164,7 +164,7 @@ func redefined(p *plan.Plan, r migration.Revision) *plan.Plan {
 	maps.Copy(tables, r.Define)
 	revised := *p
 	revised.Tables = nil
-	revised.Stayed = slices.DeleteFunc(slices.Clone(p.Stayed), func(name string) bool { return tables[name] != nil })
+	revised.Unsettle(func(o plan.Owned) bool { return o.Table == nil && tables[o.Name] != nil })
 	for _, t := range p.Tables {
 		if tables[t.Name] == nil { // another database's table of that name must not take its place
 			revised.ForgetElsewhere(t)

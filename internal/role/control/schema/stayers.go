@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/precheck"
 	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/spec"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
@@ -39,7 +40,7 @@ func stayers(ctx context.Context, now schedule.Situation, tables []*record.Table
 		}
 		tables = slices.Concat(tables, slices.DeleteFunc(precheck.WithUnfit(all, problems), func(t *record.Table) bool { return file.Selects(t.Name) }))
 	}
-	served := slices.Concat(record.Names(record.WithEmbedded(now.Sides.Tables)), now.Sides.MovedNames(), now.Sides.Stayed)
+	served := slices.Concat(record.Names(record.WithEmbedded(now.Sides.Tables)), now.Sides.OwnedBy(side.Target))
 	var collections []string
 	for _, t := range tables {
 		if !slices.Contains(served, t.Name) && spec.ToolTables([]*record.Table{t}) == nil {

@@ -24,7 +24,7 @@ func (d *decision) counts(p Probe) bool {
 		!slices.ContainsFunc(state.Jobs, func(j plan.Job) bool { return j.Kind == plan.Reset })
 	switch p.Detector {
 	case Marks: // The gateways also use a source for the tables outside the migration, and a target for those of earlier waves.
-		return p.Role == state.Live || p.Role == side.Source || len(d.Plan.Moved) > 0
+		return p.Role == state.Live || p.Role == side.Source || d.Plan.HasMoved()
 	case Bookmark:
 		return settled && p.Role == state.Live
 	case Roll:
@@ -55,7 +55,7 @@ func (d *decision) weigh(probes ...Probe) {
 
 // judge is where any detector's failure becomes a loss, and goes on record. Whatever else fails leaves the side unknown.
 func (d *decision) judge(detector Detector, role side.Role, shard int, failure error) {
-	live, moved := role == d.State.Live, len(d.Plan.Moved) > 0
+	live, moved := role == d.State.Live, d.Plan.HasMoved()
 	fault, lost := errors.AsType[*plan.Fault](plan.Blame(failure, live, shard))
 	if !lost {
 		d.unknown(role, failure)

@@ -77,7 +77,7 @@ func (d *decision) keepLive(role side.Role, shards []Shard) {
 		d.closeOlderWaves()
 	case role == side.Target:
 		d.closeOverOlderFields(first)
-	case first.Absent() && len(d.Plan.Moved)+len(d.Plan.Closed) > 0:
+	case first.Absent() && (d.Plan.HasMoved() || len(d.Plan.Closed()) > 0):
 		// It may have gone back to before an earlier wave's cutover, and the target serves those tables.
 		d.do(Action{Act: CloseMoved})
 	}

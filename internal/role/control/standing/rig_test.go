@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/core/spec"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 )
 
@@ -54,8 +55,8 @@ func ended(live side.Role) *scene {
 
 // afterAWave gives the scene a finished migration, "first", before its own.
 func (s *scene) afterAWave() *scene {
-	s.Plan.Moved, s.Plan.Closed = []*record.Table{{Name: "accounts"}}, []string{"accounts"}
-	s.Plan.Past = []plan.Past{{Migration: "first", Live: side.Target, Moved: s.Plan.Closed}}
+	s.Plan.Settle(plan.Owned{Name: "accounts", Table: &record.Table{Name: "accounts"}, Owner: side.Target, Store: spec.Place(""), Closed: []string{"accounts"}})
+	s.Plan.Past = []plan.Past{{Migration: "first", Live: side.Target, Moved: s.Plan.Closed()}}
 	return s
 }
 

@@ -81,11 +81,11 @@ func (w *Warden) saveMarks(ctx context.Context) error {
 // It keeps those of any store that holds an earlier migration's tables.
 func (w *Warden) ForgetTargets(ctx context.Context, now schedule.Situation) error {
 	target := now.Sides.Target.As.Witnessed
-	if target == nil || len(now.Sides.Moved) > 0 {
+	if target == nil || now.Sides.HasMoved() {
 		return nil
 	}
 	known, serving := w.marks.Known(), map[string]bool{}
-	for other := now.Sides.Elsewhere; other != nil; other = other.Elsewhere {
+	for _, other := range now.Sides.Elsewhere() {
 		serving[known[other.TargetPlace].Holder] = true
 	}
 	w.marks.Forget(func(store string) bool { return strings.HasPrefix(store, target.Engine()) && !serving[store] })

@@ -122,7 +122,7 @@ func (w *Warden) RefuseStranding(ctx context.Context) error {
 		return nil
 	}
 	p, err := w.term.Plan(ctx)
-	if err != nil || len(p.Moved) == 0 {
+	if err != nil || !p.HasMoved() {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, strandingTimeout) // an abort goes ahead while the target is down
@@ -139,10 +139,10 @@ func (w *Warden) RefuseStranding(ctx context.Context) error {
 // closeMoved closes the tables that earlier waves had closed at a running migration's start, whether the backup
 // is from within those or from before them. What it cannot close yet is put on record, and holds up nothing else.
 func (w *Warden) closeMoved(ctx context.Context, sides *plan.Sides) error {
-	if !sides.KnowsPast() && len(sides.Moved) > 0 && sides.Source.As.TableFencer != nil { // Preparing the source now would hide that it has gone back.
+	if !sides.KnowsPast() && sides.HasMoved() && sides.Source.As.TableFencer != nil { // Preparing the source now would hide that it has gone back.
 		return errors.New("the earlier migrations are yet to be read from the databases")
 	}
-	err := w.reclose(ctx, sides.Plan, sides.Past, sides.Closed, w.term.Confirmation(sides.Migration))
+	err := w.reclose(ctx, sides.Plan, sides.Past, sides.Closed(), w.term.Confirmation(sides.Migration))
 	if errors.Is(err, side.ErrLeftOpen) {
 		_, err = w.term.Apply(ctx, migration.Reclosing{Migration: sides.Migration})
 	}
@@ -154,7 +154,7 @@ func endedBy(p *plan.Plan, state *plan.State) (past []plan.Past, closed []string
 	if state.Stage == plan.Ended {
 		return p.PastAfter(state), p.ClosedAfter(state.Live)
 	}
-	return p.Past, p.Closed
+	return p.Past, p.Closed()
 }
 
 // recloseEnded is reclose for those.
