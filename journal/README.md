@@ -8,6 +8,8 @@ Each entry is one design decision, with the options, their numbers and the choic
 - [A worker's window, and workers kept for replay](a-workers-window.md)
 - [A control node never trusts its own disk](control-node-disks.md)
 - [The control plane: one leader hands out work, and etcd keeps the record](control-plane.md)
+- [Both databases keep a copy of the record](the-databases-keep-the-record.md)
+- [One record says who owns each table](one-record-for-each-table.md)
 - [A cursor for each lane, not a position in each document](lane-cursors.md)
 - [A side's capabilities are found once, when it is opened](capabilities-found-at-open.md)
 - [What the merge got wrong in PostgreSQL and in the rollback without a target](the-merged-sql-and-the-way-out.md)
