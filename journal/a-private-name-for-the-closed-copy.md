@@ -25,10 +25,25 @@ Each is one run on a busy machine, and the client sent a call every 2 ms. By tho
 | What does a change stream show? | One `rename` each way, and the rows under the name of their time. The reader has to follow both names |
 | Is the private name closed? | No. It keeps out a misrouted application, and not a user who looks for it |
 
+## The prototype
+
+The branch `private-names` has it. The plan says whether the names are private, so a revision stops replay under the old ones, and the keeper then trades them. `Store.NameOf` alone knows what a collection is called, and the catalog and the log give public names.
+A cutover first brings the names back, and they are hidden again 20 s after a rollback. A migration of one table went through two cutovers, two rollbacks and an abort, on a replica set and on shards. Each `cutover` took 0.6 to 1.4 s with its trade.
+
+Of 22 end-to-end tests, every thirtieth of 647, 18 passed unchanged. Three use the copy under its public name as an administrator, for a write, its indexes or its sharding, as the manual lets an operator do. One met a bug of the prototype's.
+We had feared far more, and the view that lets `root` read may be why. The prototype is not fit to ship:
+
+- A crash after the drop of `system.views` loses the application's views, and `check` does not ask for that privilege.
+- It hides nothing if the file has `readers`, and does not ask whether the block is on, without which an insert takes the name.
+- It takes someone's drop of a private copy for that of its own empty collection.
+- No fault was tried during a trade.
+
 ## The choice
 
 The copy keeps its name. The trade leaves the name free for a moment, and the block lets pass any update or delete of a collection that does not exist.
 Today a missed user's write that would change a row is always refused. With the trade it is acknowledged and lost in half of the trades or more, with no record.
-The seconds after a rollback, when a driver that follows the route sends its late writes, would stay as they are, and the first trade would follow just then.
+The seconds after a rollback, when a driver that follows the route sends its late writes, would stay as they are, and the first trade would follow soon after.
+
+It would pay for a user who is missed for good, as one with a certificate's roles is. A server with `allowRolesFromX509Certificates` off has no such user, so `check` could ask for that setting instead. That was not tried.
 
 **Tests,** expected to fail: `TestNewUserCannotUseAClosedCopyBehindTheWriteBlock`, `TestUserWhomTheFenceCannotSeeCannotReadAClosedCopy`.
