@@ -23,6 +23,7 @@ known to differ are first kept, for tidemark kept to print.`, func(ctx context.C
 	})
 	command.Flags().BoolVar(&request.ReuseFields, "reuse-fields", false, "give a column that was dropped by mistake its values back, give _id to another column, or take a restored target's fields as they have been mended")
 	command.Flags().BoolVar(&request.AsStored, "as-stored", false, "take a live target's values as they are stored, whatever a change of type made of them on the source")
+	command.Flags().BoolVar(&request.Unshard, "unshard", false, "put each of the tables on one shard, if a new unique index can hold in no other way")
 	command.Flags().StringArrayVar(&request.AcceptLoss, "accept-loss", nil, "overwrite what may be the only copy of a table, or of the live side, that has this `name`; may be repeated")
 	command.Flags().StringArrayVar(&request.Excluded.Keep, "keep-excluded", nil, "if the live target has lost log, leave this `table`'s excluded columns as they are; may be repeated")
 	command.Flags().StringArrayVar(&request.Excluded.Reset, "reset-excluded", nil, "if the live target has lost log, reset this `table`'s excluded columns where rows may be new; may be repeated")

@@ -46,9 +46,10 @@ func TestCheckWarnsOfWhatStaysBehind(t *testing.T) {
 	t.Parallel()
 	pg, target := pgtest.New(t), mongotest.New(t, mongotest.Options{}).Database(t)
 	pg.MustExec(t, pgtest.App, `CREATE SEQUENCE numbers;
-		CREATE TABLE people (id serial PRIMARY KEY, email text, tags text[]);
+		CREATE TABLE people (id serial PRIMARY KEY, email text, tags text[], bio text);
 		CREATE UNIQUE INDEX one_email ON people (lower(email));
 		CREATE INDEX by_tag ON people USING gin (tags);
+		CREATE INDEX by_word ON people USING gin (to_tsvector('simple', bio));
 		CREATE INDEX by_email ON people (email);
 		CREATE TABLE invoices (name text PRIMARY KEY DEFAULT md5('INV-' || nextval('numbers')), person int REFERENCES people, open bool);
 		CREATE UNIQUE INDEX one_open ON invoices (person) WHERE open`)
@@ -57,7 +58,8 @@ func TestCheckWarnsOfWhatStaysBehind(t *testing.T) {
 		pg.URL(pgtest.Migrator), target.MigratorURL), 0o600))
 	text := run(t, dir, "tidemark check -f m.yaml")
 	for words, want := range map[string]bool{
-		"by_tag on people is of the type gin, so the target will not have it": true,
+		"by_tag": false,
+		"by_word on people is of the type gin, so the target will not have it": true,
 		"one_email":     false,
 		"one_open":      false,
 		"by_email":      false,

@@ -70,6 +70,8 @@ func TestRuleThatAppearsInMidMigrationIsKeptOrBlocks(t *testing.T) {
 	m.cli.Refused("paid_once", "finish")
 	m.awaitSchema()
 	m.rollback()
+	m.awaitBlocker("tidemark recopy --unshard pay")
+	m.cli.Must("recopy", "--unshard", "pay")
 	m.awaitSchema()
 	m.cutover()
 	m.insert("pay", bson.M{"_id": 1, "idem": "a"})

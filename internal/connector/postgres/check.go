@@ -100,8 +100,12 @@ func (s *Side) checkStart(ctx context.Context, relations map[string]*catalog.Rel
 	if err != nil {
 		return nil, err
 	}
+	indexes, err := s.indexWarnings(ctx)
+	if err != nil {
+		return nil, err
+	}
 	settings, err := s.CheckSettings(ctx, relations)
-	return slices.Concat(problems, connections, confinements, keepers, settings, s.CheckStandby(ctx), replay.ExcludedProblems(relations)), err
+	return slices.Concat(problems, indexes, connections, confinements, keepers, settings, s.CheckStandby(ctx), replay.ExcludedProblems(relations)), err
 }
 
 // checkStanding also returns the tables that fit.

@@ -19,6 +19,7 @@ func (s *Side) Risks(ctx context.Context) ([]side.Problem, error) {
 		s.ofTables(s.ColumnRightRisks),
 		s.largeObjectRisks,
 		s.ofTables(s.LockRisks),
+		s.indexRisks,
 		s.ofTables(s.ClientRisks),
 	)
 }

@@ -181,7 +181,7 @@ func unmapped(t *record.Table) *record.Table {
 
 // CreateTable makes an empty table, spread by the default splits of its key type.
 func (s *Store) CreateTable(ctx context.Context, t *record.Table) error {
-	if len(t.Indexes) > 0 {
+	if slices.ContainsFunc(t.Indexes, func(ix record.Index) bool { return !ix.Declared }) {
 		return fmt.Errorf("%w: table %q: the row store has no secondary indexes", side.ErrInvalid, t.Name)
 	}
 	if err := t.Validate(); err != nil {

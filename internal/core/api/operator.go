@@ -242,6 +242,8 @@ type RecopyRequest struct {
 	ReuseFields bool `json:"reuse_fields,omitempty"`
 	// AsStored takes a live target's values as they are, whatever a change of type made of them on the source.
 	AsStored bool `json:"as_stored,omitempty"`
+	// Unshard lets the tables go to one shard each, if that is what their unique indexes need.
+	Unshard bool `json:"unshard,omitempty"`
 	// Fields has a fresh field for each column, named TABLE.COLUMN, whose own has been another column's.
 	Fields map[string]string `json:"fields,omitempty"`
 	// Highest has, for a recopy of everything, the last number that the application has given out of each sequence.

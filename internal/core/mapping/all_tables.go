@@ -16,7 +16,7 @@ const AllTables = "*"
 
 // Switches returns the settings of a rule that are true or false. A table's own rule starts from those of AllTables, since it could not show later which of them it has set.
 func (r TableRule) Switches() TableRule {
-	r.Collection, r.Embed, r.ShardKey, r.IgnoreFields, r.Columns = "", nil, nil, nil, nil
+	r.Collection, r.Embed, r.ShardKey, r.IgnoreFields, r.Columns, r.Indexes = "", nil, nil, nil, nil, nil
 	return r
 }
 
@@ -42,7 +42,9 @@ func (r Rules) Map(planned, described []*record.Table) ([]*record.Table, []side.
 	}
 	rules = rules.Follow(planned, described)
 	for _, t := range described {
-		rules[t.Name] = shared.coverNewColumns(rules[t.Name], known[t.Name], t)
+		rule := shared.coverNewColumns(rules[t.Name], known[t.Name], t)
+		rule.planned = known[t.Name]
+		rules[t.Name] = rule
 	}
 	tables, problems := Apply(described, rules.KeepExcluded(planned, described), planned...)
 	if len(planned) == 0 {

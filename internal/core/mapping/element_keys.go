@@ -23,7 +23,7 @@ func (c *Codec) elementIndexes() (indexes []Index) {
 			var keys bson.D
 			for place, column := range index.Columns {
 				if path, _ := c.holder(e, column); !slices.Contains(index.Columns[:place], column) {
-					keys = append(keys, bson.E{Key: path, Value: 1})
+					keys = append(keys, keyOf(index, place, path))
 				}
 			}
 			indexes = append(indexes, Index{Name: index.Name, Options: bson.D{{Key: "key", Value: keys}}})

@@ -27,12 +27,18 @@ func (m *mapper) exclude(column int, rule ColumnRule) {
 	if rule.guessed {
 		t.Lose(guessOf(t, *c))
 	}
-	t.Indexes = slices.DeleteFunc(slices.Clone(t.Indexes), func(index record.Index) bool {
+	var kept []record.Index
+	for _, index := range t.Indexes {
 		if index.Uses(column) && index.Unique {
 			t.Lose(record.Rule{Name: index.Name, Reason: fmt.Sprintf("column %q is excluded", c.Name), Collides: true})
 		}
-		return index.Uses(column)
-	})
+		if !index.Uses(column) {
+			kept = append(kept, index)
+		} else if rest := without(index, column); len(rest.Columns) > 0 {
+			kept = append(kept, rest)
+		}
+	}
+	t.Indexes = kept
 }
 
 // refuseExcluded fails if a row has a value that its document would leave out.

@@ -66,7 +66,7 @@ func (c *Codec) PlanIndexes(shardKey ...int) (plan IndexPlan) {
 			plan.Unbuilt = append(plan.Unbuilt, index.Name)
 		}
 	}
-	for _, index := range indexes {
+	for i, index := range indexes {
 		keys, copied := c.queriedKeys(index)
 		var options bson.D
 		if index.Unique {
@@ -77,7 +77,10 @@ func (c *Codec) PlanIndexes(shardKey ...int) (plan IndexPlan) {
 			continue
 		}
 		fits := len(c.composites(index)) < 2 && len(keys) <= maxIndexFields
-		if (!fits || !plan.add(Index{index.Name, false, bson.D{{Key: "key", Value: keys}}})) && !index.Unique {
+		if i < len(c.table.Indexes) && c.table.Indexes[i].Unique { // What stands in for a rule, or beside it, has every document.
+			index.Where = nil
+		}
+		if (!fits || !plan.add(Index{index.Name, false, c.searchOptions(keys, index.Where)})) && !index.Unique {
 			plan.Unbuilt = append(plan.Unbuilt, index.Name)
 		}
 	}
@@ -115,7 +118,7 @@ func (c *Codec) indexKeys(index record.Index, exact bool) (keys bson.D) {
 			continue
 		}
 		col := &c.columns[i]
-		keys = append(keys, bson.E{Key: col.field.path, Value: 1})
+		keys = append(keys, keyOf(index, place, col.field.path))
 		if exact && col.micros != nil {
 			keys = append(keys, bson.E{Key: col.micros.path, Value: 1})
 		}

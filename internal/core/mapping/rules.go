@@ -31,7 +31,10 @@ type TableRule struct {
 	Embed        *EmbedRule `json:"embed,omitempty"`
 	// Claims says whether claims may keep the uniqueness rules that no shard key can. It is off because every plain driver then has to take claims as it writes.
 	// Turn it on for a table that is too large for one shard, and has no other key to be sharded on. See journal/claims.md.
-	Claims bool `json:"claims,omitempty"`
+	Claims  bool        `json:"claims,omitempty"`
+	Indexes []IndexRule `json:"indexes,omitempty"`
+	// planned is the table as a migration under way has it.
+	planned *record.Table
 }
 
 // ColumnRule maps one column. Its zero value is the default.
@@ -177,6 +180,7 @@ func (m *mapper) apply(rule TableRule) {
 			m.exclude(i, rule.Columns[c.Name])
 		}
 	}
+	m.declareIndexes(rule.Indexes, rule.planned)
 	m.requireRuledFields()
 	if t.OmitNulls = rule.OmitNulls; t.OmitNulls {
 		m.dropNullableDefaults()

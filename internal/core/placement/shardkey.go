@@ -1,8 +1,10 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 
+	"github.com/tidemark/tidemark/internal/base/human"
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -70,11 +72,15 @@ func LostRules(t *record.Table, key ShardKey) []record.Rule {
 	if key.isLoose(t) {
 		lost.Lose(record.Rule{Name: t.NameOfKey(), Reason: "the shard key lies outside the primary key, and an _id is unique only within a shard"})
 	}
+	reason := "rows that break it could be on different shards under this shard key"
+	if t.Pin != nil && len(t.ShardKey) == 0 && !t.Claimed {
+		reason += fmt.Sprintf(" (while the source is live, `%s` keeps it, with the whole table on one shard)", human.Command("recopy --unshard", t.Name))
+	}
 	for _, index := range t.Indexes {
 		if index.Unique && !index.HoldsUnder(key) && index.Collation != nil && t.Claimed {
 			lost.Lose(record.Rule{Name: index.Name, Reason: "claims compare values as they are written, and it has a collation; without claims the table would stay whole and keep it"})
 		} else if index.Unique && !index.HoldsUnder(key) {
-			lost.Lose(record.Rule{Name: index.Name, Reason: "rows that break it could be on different shards under this shard key"})
+			lost.Lose(record.Rule{Name: index.Name, Reason: reason})
 		}
 	}
 	return lost.OtherRules

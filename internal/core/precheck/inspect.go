@@ -5,6 +5,7 @@ package precheck
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -60,6 +61,9 @@ func Inspect(ctx context.Context, open side.Opener, file spec.File, cluster Clus
 		if err == nil {
 			err = c.findRisks(ctx, target, problems)
 		}
+		if target.As.Indexer == nil {
+			c.risks, problems = slices.DeleteFunc(c.risks, func(p side.Problem) bool { return p.OfQueries }), append(problems, needlessIndexes(file)...)
+		}
 		c.Problems = slices.Concat(c.Problems, problems, ruleProblems(target, c.plan.Tables, file.AcceptLost, c.risks))
 		if err != nil {
 			return err
@@ -69,6 +73,16 @@ func Inspect(ctx context.Context, open side.Opener, file spec.File, cluster Clus
 	c.Takeover = takeovers(c.plan.Tables, c.risks)
 	c.estimate(cluster)
 	return c.CheckReport, c.plan
+}
+
+// needlessIndexes refuses those that a file declares for a target that has none.
+func needlessIndexes(file spec.File) (problems []side.Problem) {
+	for _, name := range slices.Sorted(maps.Keys(file.Mapping)) {
+		if len(file.Mapping[name].Indexes) > 0 {
+			problems = append(problems, side.Problem{Table: name, Text: "the mapping declares indexes, and the target has no secondary indexes", Fix: "remove the table's indexes from the mapping"})
+		}
+	}
+	return problems
 }
 
 // with opens a side for do, and makes any failure a problem.

@@ -66,7 +66,9 @@ func (t *Table) indexed() [][]int {
 		}
 	}
 	for _, ix := range t.Indexes {
-		entries = append(entries, ix.Columns)
+		if !ix.Declared {
+			entries = append(entries, ix.Columns)
+		}
 	}
 	return entries
 }

@@ -14,7 +14,7 @@ type Index struct {
 	// Columns may be empty in a unique index, which then allows one row.
 	Columns []int `json:"columns"`
 	Unique  bool  `json:"unique,omitempty"`
-	// Where, if set, picks the rows that the rule is about.
+	// Where, if set, picks the rows that the rule is about, or that queries look for.
 	Where Condition `json:"where,omitempty"`
 	// NullsEqual says that two nulls collide. Otherwise a row with a null collides with none.
 	NullsEqual bool `json:"nulls_equal,omitempty"`
@@ -22,6 +22,24 @@ type Index struct {
 	Collation *Collation `json:"collation,omitempty"`
 	// Claim, if set, is the name under which a target keeps the rule by claims, in place of a unique index. Package mapping sets it.
 	Claim string `json:"claim,omitempty"`
+	// Declared says that the migration file asks for it, and that the source does not have it. Only such an index has Forms, one for each column.
+	Declared bool      `json:"declared,omitempty"`
+	Forms    []KeyForm `json:"forms,omitempty"`
+}
+
+// KeyForm is how an index takes one of its columns.
+type KeyForm struct {
+	// Within is a dotted path into the column's value.
+	Within     string `json:"within,omitempty"`
+	Descending bool   `json:"descending,omitempty"`
+}
+
+// Form returns that of the column in some place.
+func (ix Index) Form(place int) KeyForm {
+	if place < len(ix.Forms) {
+		return ix.Forms[place]
+	}
+	return KeyForm{}
 }
 
 // Equal reports whether two indexes have one name and one definition.
@@ -32,7 +50,7 @@ func (ix Index) SameRule(other Index) bool {
 	sameTest := func(a, b Test) bool {
 		return a.Column == b.Column && a.Operator == b.Operator && slices.EqualFunc(a.Values, b.Values, slices.Equal)
 	}
-	return slices.Equal(ix.Columns, other.Columns) && ix.Unique == other.Unique &&
+	return slices.Equal(ix.Columns, other.Columns) && slices.Equal(ix.Forms, other.Forms) && ix.Unique == other.Unique &&
 		ix.NullsEqual == other.NullsEqual && reflect.DeepEqual(ix.Collation, other.Collation) &&
 		slices.EqualFunc(ix.Where, other.Where, func(a, b []Test) bool { return slices.EqualFunc(a, b, sameTest) })
 }

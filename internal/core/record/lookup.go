@@ -14,7 +14,7 @@ type Lookup struct {
 
 // LookupRule returns the named uniqueness rule, if a row can be looked up by its columns alike on any side.
 func (t *Table) LookupRule(name string) (Index, error) {
-	named := slices.DeleteFunc(slices.Clone(t.Indexes), func(ix Index) bool { return !ix.Unique || ix.Name != name })
+	named := slices.DeleteFunc(slices.Clone(t.Indexes), func(ix Index) bool { return !ix.Unique || ix.Declared || ix.Name != name })
 	switch {
 	case t.Loses(name):
 		return Index{}, fmt.Errorf("the target does not keep the rule %q, so it finds no row", name)

@@ -40,7 +40,7 @@ func (f *Feed) requireRules(ctx context.Context, t *record.Table) error {
 		return fmt.Errorf("describe table %q: %s", t.Name, err.Error())
 	}
 	for _, planned := range t.Indexes {
-		if planned.Unique && (len(described) == 0 || !slices.ContainsFunc(described[0].Indexes, planned.Equal) || described[0].MadeSince(t)(planned)) {
+		if planned.Unique && !planned.Declared && (len(described) == 0 || !slices.ContainsFunc(described[0].Indexes, planned.Equal) || described[0].MadeSince(t)(planned)) {
 			return fmt.Errorf("the unique index %q of table %q has changed on the source, which is yet to be followed", planned.Name, t.Name)
 		}
 	}

@@ -212,6 +212,8 @@ type Problem struct {
 	Lost string `json:"-" db:"-"`
 	// Takeover, if set, makes a risk a duty of the application's, which init accepts. It is never set for a lost write or a leak.
 	Takeover record.TakeoverKind `json:"-" db:"-"`
+	// OfQueries marks a risk to the speed of queries. It counts only for a target with indexes, and until the application has first run there.
+	OfQueries bool `json:"-" db:"-"`
 	// Missing says that the table does not exist.
 	Missing bool `json:"-" db:"-"`
 	// Moved says that a finished migration has closed the table, under whatever name.

@@ -214,8 +214,8 @@ func (r *reader) rules(n *yaml.Node) (rules mapping.Rules) {
 	rules = mapping.Rules{}
 	if section := sections[mapping.AllTables]; section != nil {
 		shared := r.tableRule(section, `mapping."*"`, mapping.TableRule{})
-		if rules[mapping.AllTables] = shared; shared.Collection != "" || shared.Embed != nil {
-			r.fail(section, `mapping."*" is for every table, so it takes no collection and no embed; give those under a table's name`)
+		if rules[mapping.AllTables] = shared; shared.Collection != "" || shared.Embed != nil || shared.Indexes != nil {
+			r.fail(section, `mapping."*" is for every table, so it takes no collection and no embed, nor indexes; give those under a table's name`)
 		}
 		delete(sections, mapping.AllTables)
 	}
@@ -237,6 +237,7 @@ func (r *reader) tableRule(n *yaml.Node, path string, rule mapping.TableRule) ma
 		"omit_nulls":    func(n *yaml.Node) { rule.OmitNulls = r.flag(n, path+".omit_nulls") },
 		"key_fields":    func(n *yaml.Node) { rule.KeyFields = r.flag(n, path+".key_fields") },
 		"ignore_fields": func(n *yaml.Node) { rule.IgnoreFields = append([]string{}, r.list(n, path+".ignore_fields")...) },
+		"indexes":       func(n *yaml.Node) { rule.Indexes = r.indexRules(n, path+".indexes") },
 		"every_version": func(n *yaml.Node) { rule.EveryVersion = r.flag(n, path+".every_version") },
 		"columns": func(n *yaml.Node) {
 			rule.Columns = map[string]mapping.ColumnRule{}

@@ -124,7 +124,10 @@ func (s *Shaper) build(ctx context.Context, c *store.Collection, step store.Gate
 	if store.HasCode(err, store.CodeIndexConflict) || indexFault(err) != "" {
 		for _, index := range indexes {
 			// In a conflict, someone has built it under another name.
-			if err = store.Ignoring(s.CreateIndexes(ctx, c, step.Generation, index), store.CodeIndexConflict); err != nil {
+			err = store.Ignoring(s.CreateIndexes(ctx, c, step.Generation, index), store.CodeIndexConflict)
+			if store.HasCode(err, codeIndexNameTaken) && s.hasNamesake(ctx, c, index) {
+				err = nil
+			} else if err != nil {
 				return haltOver(ctx, c, index, err)
 			}
 		}

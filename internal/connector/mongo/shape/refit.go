@@ -74,7 +74,7 @@ func (s *Shaper) Refit(ctx context.Context, tables []*record.Table, step store.G
 	for _, t := range tables {
 		key, err := ShardKeyIn(reports[t.Collection])
 		if c := s.CollectionOf(t); err == nil && !isShardedAsPlaced(c, key) {
-			err = s.replace(ctx, c, reports[t.Collection][0].Info.UUID, step)
+			err = s.replace(ctx, c, reports[t.Collection][0].Info.UUID, key, step)
 		}
 		if err != nil {
 			return fmt.Errorf("table %q: %w", t.Name, err)
@@ -85,7 +85,7 @@ func (s *Shaper) Refit(ctx context.Context, tables []*record.Table, step store.G
 
 // replace renames a new collection over an old one. The log can tell that from
 // someone else's drop, and a late call finds another UUID.
-func (s *Shaper) replace(ctx context.Context, c *store.Collection, old bson.Binary, step store.Gate) error {
+func (s *Shaper) replace(ctx context.Context, c *store.Collection, old bson.Binary, oldKey bson.D, step store.Gate) error {
 	if v, err := s.View(ctx, c.Table); err != nil || s.AdmitStep(c, step)(v) != nil {
 		return err
 	}
@@ -94,6 +94,9 @@ func (s *Shaper) replace(ctx context.Context, c *store.Collection, old bson.Bina
 		return err
 	}
 	if err := s.CallOffBuilds(ctx, c.Name()); err != nil {
+		return err
+	}
+	if err := s.carryIndexes(ctx, c, oldKey, spare.Name()); err != nil {
 		return err
 	}
 	_, err := store.Durably(ctx, s.Admin, store.Doc("renameCollection", s.Namespace(spare.Name()), "to", s.Namespace(c.Name()), "dropTarget", old))

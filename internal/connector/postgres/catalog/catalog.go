@@ -1,7 +1,7 @@
 // Package catalog describes PostgreSQL tables from the system catalogs.
 //
 // Load takes a fixed number of queries however many tables it describes, and one for each distinct default that the server has to compute. It locks
-// only those with a rule that the server has to print. A Relation is never changed once it is returned.
+// only those with a rule or a condition that the server has to print. A Relation is never changed once it is returned.
 package catalog
 
 import (
@@ -32,6 +32,8 @@ type Relation struct {
 	Columns       []Column
 	// Key has a part for each of Table.Key.
 	Key []KeyPart
+	// Searched has its indexes but the key's, and those that its partitions have of their own.
+	Searched []Searched
 	// ConfinedTo is its owner, if writes have to run as that. Only Refreshed sets it.
 	ConfinedTo string
 	// HoldsMoney says that some column is made of the type money.
@@ -161,6 +163,7 @@ func (f *facts) relation(t *tableFacts) *Relation {
 		}
 	}
 	f.addRules(t, r)
+	f.addSearched(t, r)
 	f.addTakeovers(t, r)
 	t.addReferences(r)
 	f.setRevisions(t, table, collides)

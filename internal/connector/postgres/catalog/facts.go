@@ -66,6 +66,7 @@ type tableFacts struct {
 	indexes     []indexFacts
 	keyParts    []keyPartFacts
 	uniques     []uniqueFacts
+	searched    []searchedFacts
 	policies    []policyFacts
 	constraints []constraintFacts
 	references  []referenceFacts
@@ -210,6 +211,7 @@ func (f *facts) readDetails(ctx context.Context, tx pgx.Tx, prepared bool) error
 	queue(batch, membersQuery, oids, func(m memberFacts) { t := byOID[m.Table]; t.members = append(t.members, m) })
 	queue(batch, typesQuery, oids, func(t typeFacts) { f.types[t.OID] = t })
 	queue(batch, uniquesQuery, oids, func(u uniqueFacts) { t := byOID[u.Table]; t.uniques = append(t.uniques, u) })
+	queue(batch, searchedQuery, oids, func(s searchedFacts) { t := byOID[s.Table]; t.searched = append(t.searched, s) })
 	queue(batch, policiesQuery, oids, func(p policyFacts) { t := byOID[p.Table]; t.policies = append(t.policies, p) })
 	queue(batch, collationsQuery, oids, func(c collationFacts) { f.collations[c.OID] = c })
 	queue(batch, constraintsQuery, oids, func(c constraintFacts) { t := byOID[c.Table]; t.constraints = append(t.constraints, c) })

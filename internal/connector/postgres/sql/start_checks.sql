@@ -31,13 +31,6 @@ SELECT 'the migration''s user may not end the sessions of other users, so one op
        format('GRANT pg_signal_backend TO %I', current_user), true
 WHERE NOT pg_has_role('pg_signal_backend', 'USAGE') AND EXISTS (SELECT FROM others WHERE NOT pg_has_role(oid, 'USAGE'))
 UNION ALL
-SELECT format('the index %s on %s is %s, so the target will not have it', indexrelid::regclass, indrelid::regclass, kind),
-       'if queries need it, make its like on the target once the copy has ended', true
-FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am am ON am.oid = c.relam,
-     LATERAL (SELECT CASE WHEN indexprs IS NOT NULL THEN 'on an expression' WHEN indpred IS NOT NULL THEN 'partial'
-                          WHEN amname NOT IN ('btree', 'hash') THEN 'of the type ' || amname END) AS k (kind)
-WHERE indisvalid AND NOT (indisunique OR indisexclusion) AND kind IS NOT NULL AND indrelid IN (SELECT root FROM members)
-UNION ALL
 SELECT format('the publication %I is for all tables, so its readers will also get those of the schema _tidemark, which stops a subscription that lacks them', pubname),
        'have its readers ignore that schema, or publish by table or by schema', true
 FROM pg_publication WHERE puballtables

@@ -27,6 +27,9 @@ func (r *Rehearser) Risks(state *plan.State) (texts []string) {
 		return nil
 	}
 	for _, risk := range precheck.Unaccepted(last.risks, sides.File.AcceptLost) {
+		if risk.OfQueries && (state.Epoch > 0 || sides.Target.As.Indexer == nil) {
+			continue
+		}
 		texts = append(texts, fmt.Sprintf("%s; %s; or accept the risk with `%s`", risk.Text, risk.Fix, human.Command("waive", risk.Lost)))
 	}
 	return slices.Compact(texts)

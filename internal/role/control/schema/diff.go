@@ -44,7 +44,7 @@ func (s catalog) diff(now schedule.Situation) migration.Revision {
 			if !followed && (halt == plan.TableRedefined || now.State.Live == side.Target) {
 				r.Halt[t.Name] = &plan.Halt{Cause: halt}
 			} else if !followed {
-				r.Define[t.Name], r.Recopy = t, append(r.Recopy, t.Name)
+				r.Define[t.Name], r.Recopy = keptSharded(now, old, t), append(r.Recopy, t.Name)
 				spareUnasked(&r, now.State, old, t)
 			}
 		}
@@ -90,7 +90,7 @@ func follow(r *migration.Revision, now schedule.Situation, old, described *recor
 		if keepToLiveTarget(now, aligned, t); alike(t, old) && rows == intact {
 			return true, ""
 		}
-	} else if !fits(now, aligned, t) || cmp.Or(t.MoneyLocale, "C") != cmp.Or(old.MoneyLocale, "C") {
+	} else if needsNewPlaces(now, aligned, t) || cmp.Or(t.MoneyLocale, "C") != cmp.Or(old.MoneyLocale, "C") {
 		return false, plan.TableRewritten
 	}
 	t.Pin = aligned.Pin

@@ -16,11 +16,16 @@ import (
 
 // definitionToRecopy returns the definition under which a table is brought over again, or nil if that is the plan's.
 func (s catalog) definitionToRecopy(ctx context.Context, now schedule.Situation, old *record.Table, request api.RecopyRequest) (t *record.Table, err error) {
+	if request.Unshard && (now.State.Live == side.Target || len(request.Tables) == 0) {
+		return nil, errors.New("--unshard needs the names of the tables, and a source that is live")
+	}
 	if t = s.tables[old.Name]; t != nil {
 		err = refusePassing(now, old, t, request.ReuseFields)
 	}
 	if err == nil && now.State.Live == side.Target {
 		t, err = s.liveDefinition(ctx, now, old, request)
+	} else if t != nil && !request.Unshard {
+		t = keptSharded(now, old, t)
 	}
 	if err != nil || t == nil || alike(t, old) {
 		return nil, err

@@ -1,0 +1,111 @@
+package catalog
+
+import (
+	_ "embed" // for the query
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/expression"
+	"github.com/tidemark/tidemark/internal/core/record"
+)
+
+// This file finds, for an index that is more than a B-tree of whole columns, one that serves its queries.
+
+//go:embed sql/searched.sql
+var searchedQuery string
+
+// searchedFacts is an index of a table or of one of its partitions, as queries see it.
+type searchedFacts struct {
+	Table, OID   uint32
+	Name, Method string
+	IsRule       bool
+	Condition    string
+	Keys         []keyFacts
+	// Reads names the columns that its keys are made of.
+	Reads []string
+}
+
+// Searched is an index that queries may use.
+type Searched struct {
+	OID          uint32
+	Name, Method string
+	// IsRule says that it is unique, or an exclusion constraint's.
+	IsRule bool
+	// As names the table's Indexes that stand for it. It is empty if none does.
+	As string
+	// Reads names the columns that its keys are made of.
+	Reads []string
+}
+
+// addSearched gives a table a plain index for each that it has no words for so far, where one would serve.
+func (f *facts) addSearched(t *tableFacts, r *Relation) {
+	table := r.Table
+	for _, s := range t.searched {
+		if s.Name == table.KeyName {
+			continue
+		}
+		found := Searched{OID: s.OID, Name: s.Name, Method: s.Method, IsRule: s.IsRule, Reads: s.Reads}
+		var lists [][]int
+		if slices.ContainsFunc(table.Indexes, func(ix record.Index) bool { return ix.Name == s.Name }) {
+			found.As = s.Name
+		} else {
+			lists = s.columnLists(r)
+		}
+		for _, columns := range lists {
+			index := record.Index{Name: s.Name, Columns: columns, Where: f.widerCondition(t, r, s.Condition)}
+			if same := slices.IndexFunc(table.Indexes, index.SameRule); same >= 0 { // as each partition's own is
+				index = table.Indexes[same]
+			} else {
+				table.Indexes = append(table.Indexes, index)
+			}
+			found.As = index.Name
+		}
+		r.Searched = append(r.Searched, found)
+	}
+}
+
+// columnLists returns the columns of each B-tree that does some of the index's work.
+func (s searchedFacts) columnLists(r *Relation) (lists [][]int) {
+	ordered := s.Method == "btree" || s.Method == "hash"
+	for _, key := range s.Keys {
+		switch column := r.Place(key.Column); {
+		case column < 0 && ordered:
+			return lists
+		case ordered && lists != nil:
+			lists[0] = append(lists[0], column)
+		case ordered, column >= 0 && key.Usual && searchedByValue(r.Table.Columns[column]): // Any other kind finds each column alone.
+			lists = append(lists, []int{column})
+		}
+	}
+	return lists
+}
+
+// searchedByValue reports whether a column's usual operators look for its value, or an element's, and not for an overlap or a word.
+func searchedByValue(c record.Column) bool {
+	return c.Type != record.JSON && c.Type != record.JSONB && (!c.HasLiterals() || c.Labels != nil)
+}
+
+// widerCondition returns those parts of a condition that every row must meet, and that compare a column with constants. It is nil if there are none.
+func (f *facts) widerCondition(t *tableFacts, r *Relation, text string) record.Condition {
+	parts, _ := expression.Parse(text) // One that cannot be read has no such part.
+	var tests []record.Test
+	for ; len(parts) > 0; parts = parts[1:] {
+		if parts[0].Form == "AND" {
+			parts = append(parts, parts[0].Operands...)
+			continue
+		}
+		reader := &ruleReader{facts: f, table: t, relation: r}
+		rows, err := reader.rowsWhere(parts[0], verdict{is: true})
+		if err == nil && len(rows) == 1 && !slices.ContainsFunc(reader.texts, func(c *record.Collation) bool { return c != nil }) {
+			tests = append(tests, rows[0]...)
+		}
+	}
+	for i, test := range tests {
+		if r.Table.Columns[test.Column].Type == record.Bool && test.Operator == record.NotIn && len(test.Values) == 1 {
+			tests[i].Operator, tests[i].Values = record.In, [][]byte{{1 - test.Values[0][0]}}
+		}
+	}
+	if tests == nil {
+		return nil
+	}
+	return record.Condition{tests}
+}
