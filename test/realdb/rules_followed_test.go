@@ -60,6 +60,8 @@ func TestRuleThatAppearsInMidMigrationIsKeptOrBlocks(t *testing.T) {
 	m.sql("CREATE TABLE fee (id int PRIMARY KEY, s text); CREATE UNIQUE INDEX any_case ON fee (lower(s))")
 	m.awaitBlocker("tidemark waive any_case")
 	m.sql("DROP INDEX any_case; CREATE UNIQUE INDEX ON acct (bal) WHERE note = 'paid'")
+	m.awaitBlocker("tidemark recopy --unshard acct")
+	m.cli.Must("recopy", "--unshard", "acct")
 	m.awaitSchema()
 	m.cutover()
 	m.insert("acct", bson.M{"_id": -1, "bal": 1, "note": "paid"})
