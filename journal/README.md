@@ -208,6 +208,7 @@ These entries were written of commit `19f48e5a`, before [it was merged](merging-
 - [PostgreSQL to MongoDB on separate machines](the-real-pair-on-separate-machines.md)
 - [The scrub of a busy database keeps its pace](the-scrub-of-a-busy-database.md)
 - [A large table's hashed shard index is built after its copy](the-shard-index-comes-last.md)
+- [Partial indexes are translated only as far as a query can use them](indexes-for-queries.md)
 - [The target's log is stored on the source before it is replayed](the-spool.md)
 - [A sweep that trailed the copy was built and taken out](the-sweep-trails-the-copy.md)
 - [The way back makes no round trip for each table](the-way-back-over-many-tables-first-design.md)
@@ -379,6 +380,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A policy was given up under a foreign key's name](a-policy-under-a-foreign-keys-name.md)
 - [A read spanned a rollback](a-read-across-a-rollback.md)
 - [The row store served a damaged row](a-read-served-a-damaged-row.md)
+- [A document that vanished from every replica read as absent](a-document-that-vanished-everywhere.md)
 - [A reader's loan piled up, and stalled the rollback](a-readers-loan-piled-up.md)
 - [A recopy deleted the last copy of rows that were lost meanwhile](a-recopy-deleted-rows-lost-meanwhile.md)
 - [A refused value was logged, and halted replay](a-refused-value-was-logged.md)
