@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
@@ -45,9 +44,7 @@ func (m mongoLedger) add(ctx context.Context, account, amount int64) error {
 }
 
 const (
-	unauthorized = 13  // the fence refuses
-	invalid      = 121 // with the title below, the collection is shut
-	shut         = "tidemark: closed"
+	unauthorized = 13    // the fence refuses
 	blocked      = 371   // MongoDB's write block refuses
 	interrupted  = 11601 // the fence ended the command
 	// The fence ended the transaction. This does not always come with a label.
@@ -58,7 +55,7 @@ const (
 
 func (mongoLedger) retryable(err error) bool {
 	failure, answered := errors.AsType[mongo.ServerError](err)
-	return !answered || mongo.IsNetworkError(err) || mongo.IsTimeout(err) || failure.HasErrorCode(invalid) && strings.Contains(err.Error(), shut) ||
+	return !answered || mongo.IsNetworkError(err) || mongo.IsTimeout(err) ||
 		slices.ContainsFunc([]int{unauthorized, blocked, interrupted, noSuchTransaction, maxTimeExpired, exceededTimeLimit}, failure.HasErrorCode) ||
 		slices.ContainsFunc([]string{"TransientTransactionError", "UnknownTransactionCommitResult"}, failure.HasErrorLabel)
 }

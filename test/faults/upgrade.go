@@ -64,13 +64,25 @@ func upgradeDrill(ctx context.Context, o options, binary, dir string) (err error
 		if err == nil && p == nil {
 			err = d.load.UseEngines(ctx, d.Network, d.Source, d.Target)
 		} else if err == nil {
-			err = p.Postgres.Exec(ctx, pgtest.Admin, pgtest.AllowEventTriggers) // The changelog has this step.
+			err = d.followChangelog(ctx, p)
 		}
 		if err != nil {
 			return err
 		}
 		return d.goOnToTheEnd(ctx)
 	})
+}
+
+// followChangelog takes the steps that it has for a migration under way.
+func (d *drill) followChangelog(ctx context.Context, p *pair.Pair) error {
+	err := p.Postgres.Exec(ctx, pgtest.Admin, pgtest.AllowEventTriggers)
+	if err == nil && !d.sole && filepath.Base(d.earlier) < "v0.5.0" {
+		err = d.insist(ctx, nil, "waive", "shared_cluster")
+	}
+	if err == nil && d.secondWave {
+		err = d.insist(ctx, nil, "waive", "shared_database")
+	}
+	return err
 }
 
 func (d *drill) beginAndUpgrade(ctx context.Context, binary string) error {

@@ -65,7 +65,9 @@ func TestAStartThatFailsGivesTheUsersTheirRolesBack(t *testing.T) {
 	m.start()
 	m.cli.Ready()
 	m.cli.Must("abort")
+	m.fileLines = "accept_lost: [shared_database]" // which m.start adds by itself
 	m.failToStart()
+	m.fileLines = ""
 	m.wantAbortedCopyClosed(m.app)
 	m.start()
 	m.cutover()

@@ -2,6 +2,7 @@ package realdb
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,8 +10,8 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
+	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -69,12 +70,17 @@ func TestAReadersOpenTransactionPausesNoWrite(t *testing.T) {
 // The roles cannot refuse a user whom Tidemark has not seen. So new ones keep coming throughout each switch.
 func TestNoWriteOfAUserMadeDuringASwitchIsLost(t *testing.T) {
 	m := migrate(t, setup{schema: acct, mongo: mongotest.Options{Shards: 2}})
-	m.wantNewUsersRefused(400_000)
+	m.switchBesideNewUsers("readWrite")
+}
+
+// switchBesideNewUsers cuts over and rolls back while users of some role are made, and each inserts a row.
+func (m *migration) switchBesideNewUsers(role string) {
+	m.wantNewUsersRefused(role, 400_000)
 	acknowledged := []string{"0"}
 	for i, verb := range []string{"cutover", "rollback"} {
 		m.cli.Ready()
 		stop := m.repeat(func(ctx context.Context, n int) error {
-			if id := int64((1+i)*100_000 + n); m.insertsAsNewUser(ctx, id) {
+			if id := int64((1+i)*100_000 + n); m.insertsAsNewUser(ctx, role, id) {
 				acknowledged = append(acknowledged, fmt.Sprint(id))
 			}
 			return nil
@@ -85,71 +91,53 @@ func TestNoWriteOfAUserMadeDuringASwitchIsLost(t *testing.T) {
 			m.switchOver(verb)
 		}
 	}
-	m.wantNewUsersRefused(300_000)
+	m.wantNewUsersRefused(role, 300_000)
 	m.wantRows("SELECT count(*) FROM acct WHERE id IN ("+strings.Join(acknowledged, ",")+")", fmt.Sprintf("(%d)", len(acknowledged)-1))
 }
 
-// A later wave has no write block. Until a rollback has shut the collections, such a write is taken, and must go on record.
-func TestNoWriteOfAUserMadeDuringALaterWavesSwitchGoesUnnoticed(t *testing.T) {
+func TestNoWriteOfAUserMadeDuringALaterWavesSwitchIsLost(t *testing.T) {
 	m := prepare(t, setup{schema: twoWaves, mongo: mongotest.Options{Shards: 2}})
 	m.moveWave("customers", appUsers)
-	m.cli.Must("start", "-f", m.waveFile("acct", appUsers))
-	m.cli.Ready()
-	var acknowledged []int64
-	// A user who writes at once is nearly always ahead of the roles.
-	for n := range int64(100) {
-		if m.insertsAsNewUser(m.Context(), 400_000+n) {
-			acknowledged = append(acknowledged, 400_000+n)
-			break
-		}
+	stopGateway := m.keepAdding("customers", "visits")
+	m.cli.Refused("would stop \"payments@", "start", "-f", m.waveFile("acct", appUsers))
+
+	for _, collection := range []string{"acct", "customers"} {
+		m.addUserOf("only_"+collection, collection, "find", "insert", "update", "remove")
 	}
-	var dismissed []string
-	for i, verb := range []string{"cutover", "rollback"} {
-		stop := m.repeat(func(ctx context.Context, n int) error {
-			if id := int64((1+i)*100_000 + n); m.insertsAsNewUser(ctx, id) {
-				acknowledged = append(acknowledged, id)
-			}
-			return nil
+	m.ok(m.admin.RunCommand(t.Context(), bson.D{{Key: "dropUser", Value: "only_customers"}}).Err())
+	m.ok(m.admin.RunCommand(t.Context(), bson.D{{Key: "updateUser", Value: mongotest.AppUser}, {Key: "roles", Value: bson.A{"only_customers"}}}).Err())
+	m.grantOnCluster(mongotest.AppUser, "bypassWriteBlockingMode")
+	stopDriver := m.repeat(func(ctx context.Context, n int) error {
+		// It is refused for the moment in which the block is set.
+		return retry.Until(ctx, func() (bool, error) {
+			_, err := m.app.Collection("customers").UpdateByID(ctx, 2, bson.M{"$set": bson.M{"visits": n + 1}})
+			refusal, _ := errors.AsType[mongo.CommandError](err)
+			return refusal.Code != 13, err
 		})
-		_, refused := m.cli.Run(verb) // their writes to a closed side are drift
-		stop()
-		if refused != 0 {
-			m.cli.Run("verify")
-			m.cli.Must("repair")
-			dismissed = append(dismissed, m.foreignWrites("dismiss")...)
-			m.switchOver(verb)
-		}
-	}
-	clitest.Eventually(t, "the collection to be shut", func() bool {
-		shut, err := m.admin.ListCollectionSpecifications(t.Context(), bson.M{"name": "acct", "options.validationLevel": "strict"})
-		return err == nil && len(shut) == 1
 	})
-	m.wantNewUsersRefused(300_000)
-	var verdict error
-	foreign := strings.Join(append(dismissed, m.foreignWrites("verify")...), "\n")
-	for _, id := range acknowledged {
-		if m.text(fmt.Sprint("SELECT count(*) FROM acct WHERE id = ", id)) == "(1)" {
-			continue
-		}
-		if verdict = fmt.Errorf("the insert of %d was acknowledged, and is not on the live side", id); !strings.Contains(foreign, fmt.Sprintf("target put [%d]", id)) {
-			t.Errorf("%v, nor on record", verdict)
-		}
+	if output, code := m.cli.Run("start", "-f", m.waveFile("acct", "app_users: [only_acct]")); code != 0 {
+		t.Fatalf("a wave with its own login, whose file accepts no risk, does not start: %s", output)
 	}
-	knownbug.Expect(t, "a new MongoDB user writes to a later wave's closed side that is not yet shut", "is not on the live side", verdict)
+	m.cli.Ready()
+	m.switchBesideNewUsers("only_acct")
+	m.cutover()
+	m.cli.Must("finish")
+	m.wantDocuments(1, "customers", bson.M{"_id": 1, "visits": stopGateway()})
+	m.wantDocuments(1, "customers", bson.M{"_id": 2, "visits": stopDriver()})
 }
 
-func (m *migration) wantNewUsersRefused(first int64) {
+func (m *migration) wantNewUsersRefused(role string, first int64) {
 	m.Helper()
 	for id := first; id < first+20; id++ {
-		if m.insertsAsNewUser(m.Context(), id) {
+		if m.insertsAsNewUser(m.Context(), role, id) {
 			m.Fatalf("the closed side acknowledged the insert of %d", id)
 		}
 	}
 }
 
 // insertsAsNewUser reports whether the target acknowledged the insert.
-func (m *migration) insertsAsNewUser(ctx context.Context, id int64) bool {
-	user := m.newTargetUser(fmt.Sprint("user", id), "readWrite")
+func (m *migration) insertsAsNewUser(ctx context.Context, role string, id int64) bool {
+	user := m.newTargetUser(fmt.Sprint("user", id), role)
 	_, err := user.Collection("acct").InsertOne(ctx, bson.M{"_id": id})
 	_ = user.Client().Disconnect(ctx) // The test's end closes what this leaves.
 	return err == nil

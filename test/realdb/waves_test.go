@@ -99,6 +99,19 @@ func (m *migration) addIfLive(ctx context.Context, id int) error {
 	})
 }
 
+// grantOnCluster gives a user of the target some actions, and the right to see the write block.
+func (m *migration) grantOnCluster(user string, actions ...string) {
+	privileges := bson.A{
+		bson.M{"resource": bson.M{"cluster": true}, "actions": actions},
+		bson.M{"resource": bson.M{"db": "config", "collection": "user_writes_critical_sections"}, "actions": bson.A{"find"}},
+	}
+	m.ok(m.mongo.Admin.Database("admin").RunCommand(m.Context(), bson.D{{Key: "createRole", Value: "for_" + user}, {Key: "privileges", Value: privileges}, {Key: "roles", Value: bson.A{}}}).Err())
+	m.ok(m.admin.RunCommand(m.Context(), bson.D{{Key: "grantRolesToUser", Value: user}, {Key: "roles", Value: bson.A{bson.M{"role": "for_" + user, "db": "admin"}}}}).Err())
+	for _, router := range m.mongo.Routers {
+		m.did(router.Run(m.Context(), bson.D{{Key: "invalidateUserCache", Value: 1}}))
+	}
+}
+
 // The stand-in for a managed service's user has built-in roles that Atlas offers, and no right to users, roles or others' sessions.
 func TestTheGatewayIsTheFenceWhereRolesCannotBeChanged(t *testing.T) {
 	t.Parallel()
@@ -114,7 +127,14 @@ func TestTheGatewayIsTheFenceWhereRolesCannotBeChanged(t *testing.T) {
 			m.cli.Refused("fence: gateway", "check", "-f", m.file())
 			file := fmt.Sprintf("name: ledger\nsource: {url: %q, app_users: [%s]}\ntarget: {url: %q, fence: gateway}\n", m.sourceURL, pgtest.App, m.targetURL)
 			m.cli.Refused("no_write_block", "start", "-f", m.cli.File(file+"accept_lost: [gateway_fence]\n"))
-			m.cli.Start(file + "accept_lost: [no_write_block]\n")
+			blocked := topology.Shards == 0
+			if blocked {
+				m.grantOnCluster("managed", "bypassWriteBlockingMode", "setUserWriteBlockMode")
+				m.grantOnCluster(mongotest.AppUser, "bypassWriteBlockingMode") // for the driver that checks the fence itself
+			} else {
+				file += "accept_lost: [no_write_block]\n"
+			}
+			m.cli.Start(file)
 			m.cli.Ready()
 			stop := m.keepAdding("acct", "bal")
 			var plainAdds atomic.Int64
@@ -139,11 +159,10 @@ func TestTheGatewayIsTheFenceWhereRolesCannotBeChanged(t *testing.T) {
 			m.wantRows("SELECT bal FROM acct WHERE id = 1", fmt.Sprintf("(%d)", added))
 
 			credit := bson.M{"$set": bson.M{"bal": 5}}
-			if _, err := m.app.Collection("acct").UpdateByID(t.Context(), 2, credit); err == nil {
+			if _, err := m.newTargetUser("stranger", "readWrite").Collection("acct").UpdateByID(t.Context(), 2, credit); blocked && err == nil {
 				t.Fatal("the closed side acknowledged a plain driver's update")
 			}
-			_, err := m.admin.Collection("acct").UpdateByID(t.Context(), 2, credit, options.UpdateOne().SetBypassDocumentValidation(true))
-			m.ok(err)
+			m.did(m.admin.Collection("acct").UpdateByID(t.Context(), 2, credit))
 			m.cli.Refused("foreign write", "verify")
 			m.cli.Run("repair")
 			m.cli.Must("dismiss")

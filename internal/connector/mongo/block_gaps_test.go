@@ -53,7 +53,6 @@ func TestCutoverUnderTheGatewayAsFenceKeepsTheBlockUntilItIsDecided(t *testing.T
 	f.config.GatewayFence = true
 	f.side = f.open()
 	db := f.copying().copied().entrances()[0]
-	f.asAnEarlierReleaseBeganIt()
 	f.ok(f.side.ReadyToSeal(f.ctx))
 	f.moveFence(side.Sealed)
 	f.wantBlockedTo("sealed", db)
@@ -61,7 +60,7 @@ func TestCutoverUnderTheGatewayAsFenceKeepsTheBlockUntilItIsDecided(t *testing.T
 	f.require(f.side.OpenSealed(f.ctx, 0, f.attempt+1) != nil, "a side without its seal has opened")
 	f.wantBlockedTo("after an opening that found no seal", db)
 	f.moveFence(side.Sealed)
-	f.ok(f.side.OpenSealed(f.ctx, 0, f.attempt))
+	f.ok(f.asAnEarlierReleaseBeganIt().side.OpenSealed(f.ctx, 0, f.attempt)) // It is upgraded in the pause.
 	f.okay(db.Collection("accounts").InsertOne(f.ctx, accountDocument(1)))
 }
 

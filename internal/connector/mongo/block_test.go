@@ -2,6 +2,7 @@ package mongo
 
 import (
 	"crypto/rand"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -71,7 +72,7 @@ func (f *fixture) wantBlocked(when string, blocked bool) {
 		return
 	}
 	_, err := db.Collection("accounts").InsertOne(f.ctx, accountDocument(-7))
-	f.require(store.Ignoring(err, codeValidationFailed) == nil, "%s, an insert gave %v", when, err)
+	f.require(err == nil, "%s, an insert gave %v", when, err)
 	f.okay(db.Collection("accounts").DeleteOne(f.ctx, store.Doc("_id", -7)))
 }
 
@@ -80,7 +81,8 @@ func TestWriteBlock(t *testing.T) {
 		"StopsWhomTheRolesMiss":     blockFollowsTheFence,
 		"GoesAtAnAbort":             blockGoesAtAnAbort,
 		"GoesWithItsState":          blockGoesWithItsState,
-		"SparesNeighbors":           blockSparesNeighbors,
+		"SparesAcceptedNeighbors":   blockSparesNeighbors,
+		"StaysBesideANewNeighbor":   blockStaysBesideANewNeighbor,
 		"IsLiftedWhenItComesLate":   lateBlockIsLifted,
 		"OfAnOperatorStays":         operatorsBlockStays,
 		"ThatCannotGoStopsACutover": stuckBlockStopsACutover,
@@ -114,7 +116,6 @@ func blockFollowsTheFence(f *fixture) {
 	f.wantBlocked("mended", true)
 	f.ok(f.apply(f.put(account(2, 0, "y"))))
 	f.wantRows(account(1, 0, "x"), account(2, 0, "y"))
-	f.wantShut("behind the block", false)
 	f.ok(f.side.ReadyToSeal(f.ctx))
 	f.moveFence(side.Sealed, side.Live)
 	f.ok(f.side.Retire(f.ctx, true))
@@ -129,8 +130,8 @@ func (f *fixture) hasState() bool {
 }
 
 func (f *fixture) blockIsOn() bool {
-	r, err := f.side.ReadBlock(f.ctx)
-	f.ok(err)
+	var r fence.BlockRecord
+	f.ok(store.IgnoringErr(f.cluster.Admin.Database("config").Collection(fence.BlockRecords).FindOne(f.ctx, store.Doc()).Decode(&r), mongo.ErrNoDocuments))
 	return r.On
 }
 
@@ -148,7 +149,7 @@ func blockGoesWithItsState(f *fixture) {
 }
 
 func blockSparesNeighbors(f *fixture) {
-	f.copying().copied()
+	f.accepting("shared_database", "shared_cluster").copying().copied()
 	other := f.cluster.Admin.Database("other")
 	for what, step := range map[string]struct{ come, leave func() }{
 		"collection": {func() { withAudit(f) }, func() { f.run(f.admin, "drop", "audit") }},
@@ -170,6 +171,30 @@ func blockSparesNeighbors(f *fixture) {
 		f.keep()
 		f.require(f.blockIsOn(), "no block once the other %s has gone", what)
 	}
+}
+
+func blockStaysBesideANewNeighbor(f *fixture) {
+	f.live()
+	shop := f.addUser("other", "shop", "readWrite")[0].Client().Database("other").Collection("orders")
+	f.okay(shop.InsertOne(f.ctx, store.Doc()))
+	_, early := errors.AsType[side.UnfenceableError](f.side.Rehearse(f.ctx))
+	f.require(early, "nothing tells that a rollback would be refused")
+	f.wantText(f.side.ReadyToFreeze(f.ctx), `grantRolesToUser("shop"`)
+	if f.givePass("other", "shop"); f.side.Sharded() {
+		f.wantText(f.side.ReadyToFreeze(f.ctx), "transactions across shards")
+		f.accepting("other_writers")
+	}
+	f.ok(f.side.ReadyToFreeze(f.ctx))
+	f.rolledBack().keep()
+	f.wantBlocked("beside a neighbor who has a pass", true)
+	f.okay(shop.InsertOne(f.ctx, store.Doc()))
+
+	f.run(f.cluster.Admin.Database("other"), "revokeRolesFromUser", "shop", "roles", bson.A{store.Doc("role", "pass_shop", "db", "admin")})
+	f.keep()
+	f.wantBlocked("beside one who has none", true)
+	f.wantText(f.side.ReadyToSeal(f.ctx), "waive shared_cluster")
+	f.ok(f.accepting("shared_cluster").side.ReadyToSeal(f.ctx))
+	f.wantBlocked("once that is accepted", false)
 }
 
 func lateBlockIsLifted(f *fixture) {
@@ -196,7 +221,8 @@ func operatorsBlockStays(f *fixture) {
 	f.live().setBlockByHand(true)
 	f.keep()
 	f.require(f.blockIsOn(), "the keeper of a live side has lifted an operator's block")
-	withAudit(f).ok(f.side.ReadyToFreeze(f.ctx))
+	withAudit(f).accepting("shared_database")
+	f.ok(f.side.ReadyToFreeze(f.ctx))
 	f.rolledBack().keep()
 	f.wantText(f.side.ReadyToSeal(f.ctx), "not for this migration")
 	f.ok(f.side.Retire(f.ctx, false))
@@ -280,6 +306,8 @@ func stuckBlockStopsACutover(f *fixture) {
 	f.run(f.cluster.Admin.Database("admin"), "revokePrivilegesFromRole", "tidemark_"+f.database.Name,
 		"privileges", bson.A{store.Doc("resource", store.Doc("cluster", true), "actions", bson.A{fence.BlockCommand})})
 	f.ok(f.side.Routers.Refresh(f.ctx))
+	f.wantText(f.side.ReadyToSeal(f.ctx), fence.BlockCommand)
+	f.accepting("no_write_block")
 	f.require(f.side.KeepFence(f.ctx) != nil && f.blockIsOn(), "the block went without the right to lift it")
 	f.require(f.side.ReadyToSeal(f.ctx) != nil, "a cutover could begin")
 	f.ok(f.granted().side.ReadyToSeal(f.ctx))

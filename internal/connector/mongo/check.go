@@ -25,7 +25,7 @@ func (s *Side) passes(ctx context.Context, check func(context.Context) ([]side.P
 
 // Check lists what would stop the migration or its fence.
 func (s *Side) Check(ctx context.Context) ([]side.Problem, error) {
-	return s.checkFenceAnd(ctx, s.dataProblems)
+	return s.checkFenceAnd(ctx, s.dataProblems, s.ExpiryWarnings)
 }
 
 func (s *Side) dataProblems(ctx context.Context) ([]side.Problem, error) {
@@ -157,7 +157,7 @@ func (s *Side) userProblems(ctx context.Context, login access.Login) ([]side.Pro
 		p.Text, p.Warning = p.Text+", which an abort needs", running
 		problems = append(problems, p)
 	}
-	return append(problems, s.ShutterProblems(login, running)...), err
+	return append(problems, s.BypassProblems(login, running)...), err
 }
 
 func (s *Side) contentProblems(ctx context.Context) ([]side.Problem, error) {

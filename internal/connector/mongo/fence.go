@@ -27,10 +27,7 @@ func (s *Side) ReadyToFreeze(ctx context.Context) error {
 	if err := s.Readying(ctx, func() error { return s.Keeping(ctx, s.KeepUsers) }); err != nil {
 		return err
 	}
-	if err := s.Keeping(ctx, func(ctx context.Context, st *store.State) error {
-		_, err := s.NoteNeighbors(ctx, st)
-		return err
-	}); err != nil {
+	if err := s.Keeping(ctx, s.ReadyToBlock); err != nil {
 		return err
 	}
 	if err := s.RefuseStaleConfig(ctx); err != nil {
@@ -40,17 +37,4 @@ func (s *Side) ReadyToFreeze(ctx context.Context) error {
 		return err
 	}
 	return s.AwaitSecondaries(ctx, store.MemberPatience)
-}
-
-// ajar runs the work that readies a cutover, with the shutters up from then on.
-func (s *Side) ajar(ctx context.Context, work func() error) error {
-	return s.Readying(ctx, func() error {
-		if err := s.FitShutters(ctx); err != nil {
-			return err
-		}
-		if err := s.releaseDeparted(ctx); err != nil {
-			return err
-		}
-		return work()
-	})
 }

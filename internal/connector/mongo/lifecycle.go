@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
-	"github.com/tidemark/tidemark/internal/connector/mongo/fence"
 	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -97,8 +96,8 @@ func (s *Side) begin(st *store.State) error {
 		return store.ErrOtherMigration
 	}
 	next := store.State{Migration: s.Config.Migration, Step: side.Standby, Plan: int64(s.Config.PlanRevision), PlanAlone: int64(s.Config.PlanRevision)}
-	next.Block, next.Asked = st.Block, true
-	next.Block.Standing = s.Config.GatewayFence
+	next.Block = st.Block
+	next.Block.Used, next.Block.Standing = false, s.Config.GatewayFence
 	if st.Revision > 0 {
 		next.Past = slices.Concat(st.Past, []string{st.Migration})
 	}
@@ -146,7 +145,7 @@ func (s *Side) Rehearse(ctx context.Context) error {
 	if err := s.passes(ctx, s.dataProblems); err != nil {
 		return err
 	}
-	if err := s.Keeping(ctx, s.KeepUsers); err != nil {
+	if err := s.Keeping(ctx, s.KeepUsers, s.RehearseBlock); err != nil {
 		return err
 	}
 	now, err := s.WithTicket(ctx, store.Ticketed{
@@ -168,18 +167,15 @@ func (s *Side) Rehearse(ctx context.Context) error {
 	return err
 }
 
-// ReadyToSeal restores the rules, makes the gateway's locks, raises the shutters, and turns post-images and validators on. That waits for every transaction on a
+// ReadyToSeal restores the rules, makes the gateway's locks, and turns post-images and validators on. That waits for every transaction on a
 // collection, a reader's too, and so must not be left to the pause.
 func (s *Side) ReadyToSeal(ctx context.Context) error {
 	v, err := s.CurrentView(ctx, store.Scope{})
 	if err == nil {
 		err = s.ShelveLeft(ctx)
 	}
-	if err == nil && v.Bypass && s.WantsShut(&v.State) {
-		err = s.RefuseStaleConfig(ctx)
-	}
-	if err == nil && !fence.WantsBlock(&v.State) { // If Tidemark has lost the right to lift it, the opening would fail after the decision.
-		err = s.Unblock(ctx, &v.State)
+	if err == nil {
+		err = s.Keeping(ctx, s.ReadyToLift)
 	}
 	if err != nil {
 		return err
@@ -187,9 +183,10 @@ func (s *Side) ReadyToSeal(ctx context.Context) error {
 	if err := errors.Join(s.RefuseOthersBlock(ctx, &v.State), s.RefuseResharded(ctx), s.RefuseOwnValidators(ctx), s.RestoreRules(ctx), s.Locks.Create(ctx)); err != nil {
 		return err
 	}
-	if err := s.ajar(ctx, func() error {
-		return errors.Join(s.SetImages(ctx, true), s.SetValidators(ctx, store.RefusesUnfit, s.Tables))
-	}); err != nil {
+	if err := s.releaseDeparted(ctx); err != nil {
+		return err
+	}
+	if err := errors.Join(s.SetImages(ctx, true), s.SetValidators(ctx, store.RefusesUnfit, s.Tables)); err != nil {
 		return fmt.Errorf("turn on post-images and validators, which waits for every open transaction on the collections: %w", err)
 	}
 	return nil
@@ -309,7 +306,7 @@ func (s *Side) tidy(ctx context.Context, live bool) error {
 		return err
 	}
 	level := map[bool]store.Vigilance{true: store.RefusesSpellings, false: store.RefusesNothing}[live]
-	return errors.Join(s.SetImages(ctx, false), s.FitShutters(ctx), s.SetValidators(ctx, level, s.Tables))
+	return errors.Join(s.SetImages(ctx, false), s.SetValidators(ctx, level, s.Tables))
 }
 
 // removeControl removes the control documents, and locks that are idle or quick to make.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
@@ -43,15 +44,14 @@ func changeGivesWayToALateTransaction(f *fixture) {
 	f.require(store.HasCode(err, codeValidationFailed), "after the change, an insert that breaks it gave %v", err)
 }
 
-func TestOpeningUnderTheGatewayAsFenceEndsOnlyTheReportInItsWay(t *testing.T) {
+func TestOpeningUnderTheGatewayAsFenceWaitsForNoTransactionAndEndsNone(t *testing.T) {
 	t.Parallel()
 	f := withAudit(newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25})))
-	f.config.GatewayFence = true
-	f.side = f.open()
-	db := f.live().entrances()[0]
+	f.run(f.cluster.Admin.Database("admin"), "revokePrivilegesFromRole", "tidemark_"+f.database.Name,
+		"privileges", bson.A{store.Doc("resource", store.Doc("cluster", true), "actions", bson.A{"killAnySession"})})
+	db := f.underTheGateway().live().entrances()[0]
 	commitElsewhere := f.inserted(db, "audit", 1)
 	f.moveFence(side.Frozen)
-	f.wantShut("frozen", true)
 	f.okay(db.Collection("accounts").CountDocuments(f.begin(db), store.Doc()))
 	ctx, cancel := context.WithTimeout(f.ctx, 25*time.Second)
 	defer cancel()

@@ -1,21 +1,16 @@
 package mongo
 
 import (
-	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
-	"github.com/tidemark/tidemark/internal/connector/mongo/fence"
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -102,57 +97,37 @@ func TestRollbackWaitsForAConfigSecondaryThatIsBehind(t *testing.T) {
 	}
 }
 
-// Opening the collections that a rollback has shut would wait for that member, and could not be called off. The write block does not.
+// A collMod would wait for that member, and could not be called off.
 func TestCutoverAfterARollbackGoesAheadBesideAConfigSecondaryThatIsBehind(t *testing.T) {
 	t.Parallel()
-	f := soleFixture(t, mongotest.Options{Shards: 1, ConfigMembers: 3}).copying().copied()
-	f.ok(f.side.ReadyToSeal(f.ctx))
-	f.moveFence(side.Sealed, side.Live)
-	f.rolledBack().keep()
-	// A router that has a collection's chunks to look up waits for that member by itself.
-	for _, router := range f.cluster.Routers {
-		db := f.connect(f.database.URLThrough(mongotest.Migrator, router))
-		names, err := db.ListCollectionNames(f.ctx, store.Doc())
-		f.ok(err)
-		for _, name := range names {
-			f.okay(db.Collection(name).CountDocuments(f.ctx, store.Doc()))
-		}
+	for name, blocked := range map[string]bool{"BehindTheBlock": true, "WithoutIt": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, mongotest.New(t, mongotest.Options{Shards: 1, ConfigMembers: 3, CacheGiB: 0.25}))
+			if blocked {
+				f.granted()
+			}
+			f.ok(f.copying().copied().side.ReadyToSeal(f.ctx))
+			f.moveFence(side.Sealed, side.Live)
+			f.rolledBack().bypassing()
+			f.require(f.blockIsOn() == blocked, "the block is not as the test needs it")
+			behind := f.onlyConfigSecondary()
+			// A router that has a collection's chunks to look up waits for that member by itself.
+			for _, router := range f.cluster.Routers {
+				db := f.connect(f.database.URLThrough(mongotest.Migrator, router))
+				names, err := db.ListCollectionNames(f.ctx, store.Doc())
+				f.ok(err)
+				for _, name := range names {
+					f.okay(db.Collection(name).CountDocuments(f.ctx, store.Doc()))
+				}
+			}
+			f.okay(behind.Run(f.ctx, store.Doc("fsync", 1, "lock", true)))
+			f.ok(retry.Until(f.ctx, func() (bool, error) { return f.side.RefuseStaleConfig(f.ctx) != nil, nil }))
+			f.ok(f.side.ReadyToSeal(f.ctx))
+			f.moveFence(side.Sealed, side.Live)
+			f.require(!f.blockIsOn(), "the side is live and blocked")
+		})
 	}
-	behind := f.onlyConfigSecondary()
-	lock := func() {
-		f.okay(behind.Run(f.ctx, store.Doc("fsync", 1, "lock", true)))
-		f.ok(retry.Until(f.ctx, func() (bool, error) { return f.side.RefuseStaleConfig(f.ctx) != nil, nil }))
-	}
-	lock()
-	f.ok(f.side.ReadyToSeal(f.ctx))
-	f.moveFence(side.Sealed, side.Live)
-	f.require(!f.blockIsOn(), "the side is live and blocked")
-
-	// Beside another collection there are shutters, so the cutover is refused, with the cause and a way on.
-	f.okay(behind.Run(f.ctx, store.Doc("fsyncUnlock", 1)))
-	withAudit(f).ok(persist(f.ctx, func() error { return f.side.ReadyToFreeze(f.ctx) }))
-	f.rolledBack().awaitShut()
-	lock()
-	knownbug.Expect(t, "without the write block, a cutover after a rollback needs every config secondary", "a config server is behind", f.side.ReadyToSeal(f.ctx))
-	behind.Kill()
-	f.ok(persist(f.ctx, func() error { return f.side.ReadyToSeal(f.ctx) }))
-}
-
-// Without the right to bypass a validator, nothing is ever shut.
-func TestCutoverWithNothingToOpenIsNotRefusedForAConfigSecondaryThatIsBehind(t *testing.T) {
-	t.Parallel()
-	c := mongotest.New(t, mongotest.Options{Shards: 1, ConfigMembers: 3, CacheGiB: 0.25})
-	f := newFixture(t, c).live()
-	f.run(c.Admin.Database("admin"), "revokePrivilegesFromRole", "tidemark_"+f.database.Name, "privileges", bson.A{f.on("", fence.BypassAction)})
-	f.ok(f.side.Routers.Refresh(f.ctx))
-	f.ok(f.side.ReadyToSeal(f.ctx)) // as its cutover would have
-	f.okay(f.rolledBack().onlyConfigSecondary().Run(f.ctx, store.Doc("fsync", 1, "lock", true)))
-	f.ok(retry.Until(f.ctx, func() (bool, error) { return f.side.RefuseStaleConfig(f.ctx) != nil, nil }))
-	// A router that has a collection's chunks to look up may wait for that member by itself.
-	ctx, cancel := context.WithTimeout(f.ctx, 2*fence.CatchUpTime)
-	defer cancel()
-	err := f.side.ReadyToSeal(ctx)
-	f.require(!strings.Contains(fmt.Sprint(err), "a config server is behind"), "with nothing to open, it gave %v", err)
 }
 
 // onlyConfigSecondary hides one of the two, and returns the other. The routers pick by round trips, which a busy machine makes uneven.

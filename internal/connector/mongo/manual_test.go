@@ -11,9 +11,8 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
-	"github.com/tidemark/tidemark/internal/connector/mongo/fence"
-	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
+	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/prereq"
 )
@@ -44,21 +43,21 @@ func (f *fixture) touches() (sum int64) {
 }
 
 // manualsScripts returns those of docs/mongodb.md, for this database.
-func (f *fixture) manualsScripts() (privileges, lifting, ticket string) {
+func (f *fixture) manualsScripts() (privileges, lifting, ticket, wave string) {
 	manual, err := os.ReadFile("../../../docs/mongodb.md")
 	f.ok(err)
 	scripts := regexp.MustCompile("(?s)```js\n(.*?)```").FindAllStringSubmatch(string(manual), -1)
-	f.require(len(scripts) == 3, "the manual has %d scripts, want the privileges, lifting the fence, and taking a ticket", len(scripts))
+	f.require(len(scripts) == 4, "the manual has %d scripts, want the privileges, lifting the fence, taking a ticket, and a later wave's login", len(scripts))
 	password := regexp.MustCompile(`:([^:]*)@`).FindStringSubmatch(f.database.AppURL)[1]
 	local := strings.NewReplacer("tidemark_ledger", "manual", "ledger", f.database.Name, "passwordPrompt()", `"`+password+`"`)
-	return local.Replace(scripts[0][1]), local.Replace(scripts[1][1]), local.Replace(scripts[2][1])
+	return local.Replace(scripts[0][1]), local.Replace(scripts[1][1]), local.Replace(scripts[2][1]), local.Replace(scripts[3][1])
 }
 
 func TestTheManualsScriptsWork(t *testing.T) {
 	prereq.Programs(t, "mongosh")
 	t.Parallel()
 	f := newFixture(t, mongotest.New(t, mongotest.Options{}))
-	privileges, lifting, ticket := f.manualsScripts()
+	privileges, lifting, ticket, _ := f.manualsScripts()
 
 	f.okay(store.Durably(f.ctx, f.admin, store.Doc("dropAllUsersFromDatabase", 1)))
 	f.shell(privileges)
@@ -69,13 +68,38 @@ func TestTheManualsScriptsWork(t *testing.T) {
 	f.shell("const session = db.getMongo().startSession()\nsession.startTransaction()\n" + ticket + "session.commitTransaction()\n")
 	f.require(f.touches() == before+1, "the manual's transaction took no ticket")
 	f.rolledBack().wantAccess("rolled back", f.entrances(), access.None)
-	f.okay(store.Durably(f.ctx, f.admin, shape.Rules("accounts", fence.Shutter))) // as when the cluster is lost after a rollback
+	f.shut() // as when the cluster is lost after an earlier release's rollback
 	f.setBlockByHand(true)
 	f.shell(lifting)
 	f.wantShut("lifted", false)
 	f.wantAccess("lifted", f.entrances(), access.Write)
 	f.wantRoles("later", "read")
 	f.wantOwnRolesOnly()
+}
+
+func TestPrintedCommandsGiveALaterWaveTheBlock(t *testing.T) {
+	prereq.Programs(t, "mongosh")
+	t.Parallel()
+	f := soleFixture(t, mongotest.Options{})
+	first := f.entrances()[0].Collection("customers")
+	f.okay(first.InsertOne(f.ctx, store.Doc()))
+	f.wantRisks("with the first wave's login", "shared_database", "shared_database")
+	_, _, _, wave := f.manualsScripts()
+	f.shell(wave)
+	f.config.AppUsers = []string{"payments_wave2"}
+	f.wantRisks("with the manual's logins")
+
+	shop := f.addUser("other", "shop", "readWrite")[0].Client().Database("other").Collection("orders")
+	risks, err := f.open().Risks(f.ctx)
+	f.require(err == nil && len(risks) == 1, "beside another application, the risks are %v (%v)", risks, err)
+	_, commands, _ := strings.Cut(risks[0].Fix, ": ")
+	f.shell(commands + "\n")
+	f.accepting().wantRisks("with the printed pass")
+	f.copying().wantBlocked("during the copy", true)
+	f.okay(first.InsertOne(f.ctx, store.Doc()))
+	f.okay(shop.InsertOne(f.ctx, store.Doc()))
+	f.copied().moveFence(side.Sealed, side.Live)
+	f.okay(f.login(f.database.Name, "payments_wave2")[0].Collection("accounts").InsertOne(f.ctx, accountDocument(1)))
 }
 
 func TestLiftingByHandGoesByWhatTheUsersHoldNow(t *testing.T) {
@@ -104,7 +128,7 @@ func TestLiftingByHandGoesByWhatTheUsersHoldNow(t *testing.T) {
 			f.addUser(f.database.Name, "batch", "readWrite")
 			f.live().keep()
 			since(f)
-			_, lifting, _ := f.manualsScripts()
+			_, lifting, _, _ := f.manualsScripts()
 			f.shell(lifting)
 			f.wantRoles("batch")
 			if name == "WithLoans" {

@@ -1,10 +1,14 @@
 package mongo
 
 import (
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/fence"
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
@@ -42,7 +46,7 @@ func TestOnlyWhatWeakensTheFenceIsARisk(t *testing.T) {
 	f.run(other, "create", "runs")
 	f.wantRisks("beside another database", "shared_cluster")
 	f.ok(other.Drop(f.ctx))
-	withAudit(f).wantRisks("before the start, beside what may be an earlier wave")
+	withAudit(f).wantRisks("before the start, beside a collection that the application may use", "shared_database", "shared_database")
 	f.run(f.admin, "drop", "audit")
 	f.config.GatewayFence = true
 	f.wantRisks("with the gateway as the fence by choice")
@@ -56,9 +60,37 @@ func TestOnlyWhatWeakensTheFenceIsARisk(t *testing.T) {
 
 	f.side = f.open()
 	f.copying().copied().wantRisks("under way")
-	withAudit(f).wantRisks("beside another collection", "shared_database")
-	f.okay(f.admin.Collection("_tidemark").UpdateByID(f.ctx, store.StateID, store.Doc("$unset", store.Doc("asked", 1, "block", 1))))
-	f.wantRisks("in a migration that an earlier release began")
+	f.run(other, "create", "runs")
+	f.wantRisks("under way, beside a database whose writers are unseen", "shared_cluster", "other_writers")
+	f.accepting("other_writers").wantRisks("once those are vouched for")
+	withAudit(f).wantRisks("beside another collection", "shared_database", "shared_database")
+	f.givePass(f.database.Name, mongotest.AppUser)
+	f.wantRisks("beside another collection, with a pass", "shared_database")
+	f.run(f.admin, "drop", "audit")
+	f.wantRisks("with a pass alone", "shared_database")
+	f.run(admin, "dropRole", "pass_"+mongotest.AppUser)
 	f.run(admin, "revokePrivilegesFromRole", "tidemark_"+f.database.Name, "privileges", bson.A{f.on("", fence.BypassAction)})
 	f.wantRisks("in one that began without the right to bypass", "no_bypass")
+}
+
+func TestCheckNamesTheIndexesThatTheBlockHoldsUp(t *testing.T) {
+	t.Parallel()
+	f, _ := laterWave(t, mongotest.Options{})
+	other := f.cluster.Admin.Database("other")
+	for db, collection := range map[*mongo.Database]string{f.admin: "audit", other: "sessions"} {
+		f.run(db, "createIndexes", collection, "indexes", bson.A{store.Doc("name", "expiry", "key", store.Doc("at", 1), "expireAfterSeconds", 60), store.Doc("name", "plain", "key", store.Doc("n", 1))})
+	}
+	said := func() string {
+		problems, err := f.side.Check(f.ctx)
+		f.ok(errors.Join(err, store.Refusal(problems)))
+		return fmt.Sprint(problems)
+	}
+	own, others := `"expiry" of `+f.database.Name+".audit", `"expiry" of other.sessions`
+	text := said()
+	f.require(strings.Contains(text, own) && strings.Contains(text, `TTL indexes in "other"`) && !strings.Contains(text, "plain"), "check says %s", text)
+	f.run(f.admin, "grantRolesToUser", mongotest.Migrator, "roles", bson.A{store.Doc("role", "read", "db", "other")})
+	text = said()
+	f.require(strings.Contains(text, own) && strings.Contains(text, others), "check says %s", text)
+	f.accepting("shared_cluster")
+	f.require(!strings.Contains(said(), "TTL"), "with no block, check says %s", said())
 }

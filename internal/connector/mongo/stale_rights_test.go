@@ -1,7 +1,7 @@
 package mongo
 
 import (
-	"errors"
+	"context"
 	"slices"
 	"strings"
 	"testing"
@@ -14,7 +14,6 @@ import (
 	"github.com/tidemark/tidemark/internal/connector/mongo/session"
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -71,27 +70,32 @@ func sealEndsOlderSnapshots(t *testing.T, c *mongotest.Cluster) {
 	f.ok(commitElsewhere())
 }
 
-// A snapshot session must begin on a collection that its user may read. Any but an earlier wave's is refused as a risk.
+// A snapshot session must begin on a collection that its user may read.
 func TestSnapshotSessionFromBeforeALaterWavesCutoverMissesNoWrite(t *testing.T) {
 	t.Parallel()
-	f := soleFixture(t, mongotest.Options{}).copying().copied()
-	withAudit(f).keep()
-	f.wantRisks("beside another collection", "shared_database")
-	f.config.MovedUsers = map[string][]string{"audit": f.config.AppUsers}
-	f.wantRisks("in a later wave")
-	db := f.entrances()[0]
-	report, err := db.Client().StartSession(options.Session().SetSnapshot(true))
-	f.ok(err)
-	defer report.EndSession(f.ctx)
-	older := mongo.NewSessionContext(f.ctx, report)
-	f.okay(db.Collection("audit").CountDocuments(older, store.Doc()))
+	f, earlier := laterWave(t, mongotest.Options{})
+	for user, own := range map[string]string{mongotest.AppUser: "only_accounts", "auditor": "only_audit"} {
+		f.run(f.admin, "grantRolesToUser", user, "roles", bson.A{"read"})
+		risks, err := f.side.Risks(f.ctx)
+		f.require(err == nil && len(risks) == 1 && strings.Contains(risks[0].Text, user+"@"), "with %s and read, the risks are %v (%v)", own, risks, err)
+		f.run(f.admin, "revokeRolesFromUser", user, "roles", bson.A{"read"})
+	}
+	f.copying().copied()
+	sessions := map[*mongo.Database]context.Context{}
+	for _, db := range []*mongo.Database{earlier, f.entrances()[0]} {
+		report, err := db.Client().StartSession(options.Session().SetSnapshot(true))
+		f.ok(err)
+		defer report.EndSession(f.ctx)
+		sessions[db] = mongo.NewSessionContext(f.ctx, report)
+		_, err = db.Collection("audit").CountDocuments(sessions[db], store.Doc())
+		f.require(db == earlier && err == nil || db != earlier && store.HasCode(err, store.CodeUnauthorized), "a session's first read gave %v", err)
+	}
 	f.ok(f.apply(f.put(account(1, 100, "paid"))))
 	f.moveFence(side.Sealed, side.Live)
-	var verdict error
-	if found, err := db.Collection("accounts").CountDocuments(older, store.Doc()); err == nil && found == 0 {
-		verdict = errors.New("the session read the standby")
+	for db, older := range sessions {
+		found, err := db.Collection("accounts").CountDocuments(older, store.Doc())
+		f.require(db == earlier && store.HasCode(err, store.CodeUnauthorized) || db != earlier && found == 1, "a session from before the cutover found %d rows (%v)", found, err)
 	}
-	knownbug.Expect(t, "a snapshot session from before a later wave's cutover reads old rows", "read the standby", verdict)
 }
 
 // A quiet router takes such a snapshot even for a transaction that begins after the rollback.

@@ -13,7 +13,6 @@ import (
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -50,21 +49,59 @@ func TestPlainDriverCannotDeleteAfterARollbackUnderTheGatewayAsFence(t *testing.
 	}})
 }
 
-func TestPlainDriverCannotDeleteUnderTheGatewayAsFenceWithoutAStandingBlock(t *testing.T) {
+func TestPlainDriverCannotDeleteUnderTheGatewayAsFenceInAnyMigration(t *testing.T) {
 	t.Parallel()
 	t.Run("LaterWave", func(t *testing.T) {
 		t.Parallel()
-		f := laterWave(t, mongotest.Options{}).underTheGateway().live()
-		f.pay()
-		knownbug.Expect(t, "under `fence: gateway` a plain driver deletes on a later wave's closed side", acknowledged, f.rolledBack().refusesDelete(f.entrances()[0]))
+		f, earlier := laterWave(t, mongotest.Options{})
+		f.underTheGateway().wantRisks("where no user can be listed", "shared_database")
+		f.accepting("other_writers").wantRisks("once the operator has vouched for the passes")
+		f.live().pay()
+		f.wantAuditWritten(earlier)
+		f.rolledBack().wantBlockedTo("rolled back", f.entrances()[0])
+		f.wantAuditWritten(earlier)
 	})
 	t.Run("BegunByAnEarlierRelease", func(t *testing.T) {
 		t.Parallel()
 		f := soleFixture(t, mongotest.Options{Shards: 1}).underTheGateway().live().asAnEarlierReleaseBeganIt()
 		f.keep()
 		f.pay()
-		knownbug.Expect(t, "under `fence: gateway` a plain driver deletes on the closed side of an earlier release's migration", acknowledged, f.rolledBack().refusesDelete(f.entrances()[0]))
+		f.wantBlocked("upgraded", false)
+		open := f.begin(f.admin)
+		f.okay(f.admin.Collection("accounts").CountDocuments(open, store.Doc()))
+		f.awaitOperation(store.Doc("transaction.timeOpenMicros", store.Doc("$gte", time.Second.Microseconds())))
+		f.wantText(f.side.ReadyToFreeze(f.ctx), "no long transaction")
+		f.ok(mongo.SessionFromContext(open).AbortTransaction(f.ctx))
+		f.ok(persist(f.ctx, func() error { return f.side.ReadyToFreeze(f.ctx) }))
+		for _, step := range []side.FenceStep{side.Frozen, side.Closed, side.Standby, side.Sealed, side.Live} {
+			f.moveFence(step)
+			f.wantBlockedTo(step.String(), f.entrances()[0])
+		}
 	})
+}
+
+func TestReportUnderTheGatewayAsFenceHoldsUpNoSwitch(t *testing.T) {
+	t.Parallel()
+	f := soleFixture(t, mongotest.Options{}).underTheGateway()
+	db := f.live().asAnEarlierReleaseBeganIt().entrances()[0]
+	f.keep()
+	report := func() context.Context {
+		open := f.begin(db)
+		f.okay(db.Collection("accounts").CountDocuments(open, store.Doc()))
+		return open
+	}
+	older := report()
+	f.moveFence(side.Frozen, side.Live)
+	f.ok(f.execute(f.op(record.Put, 1, account(1, 0, "x"))).Err)
+	f.ok(mongo.SessionFromContext(older).AbortTransaction(f.ctx))
+
+	f.moveFence(side.Frozen)
+	f.wantBlockedTo("frozen", db)
+	report()
+	promised, cancel := context.WithTimeout(f.ctx, 5*time.Second)
+	defer cancel()
+	f.okay(f.side.MoveFence(promised, 0, side.Fence{Attempt: f.attempt, Step: side.Live}))
+	f.okay(db.Collection("accounts").InsertOne(promised, accountDocument(2)))
 }
 
 func TestReportBesideAStandingBlockHoldsUpNoSwitch(t *testing.T) {
@@ -116,13 +153,15 @@ func TestStandingBlockThatIsSetAgainHoldsUpNoPayment(t *testing.T) {
 	f.wantBlocked("after the rollback", true)
 }
 
-func TestStandingBlockGoesForANeighborAndSparesALiveSideThatHadNone(t *testing.T) {
+func TestStandingBlockGoesForAnAcceptedNeighborAndSparesALiveSideThatHadNone(t *testing.T) {
 	t.Parallel()
 	f := soleFixture(t, mongotest.Options{}).underTheGateway().live()
 	other := f.cluster.Admin.Database("other")
 	f.run(other, "create", "runs")
 	f.keep()
-	f.wantBlocked("beside another database", false)
+	f.wantBlocked("beside another database", true)
+	f.accepting("shared_cluster").keep()
+	f.wantBlocked("once that is accepted", false)
 	f.ok(other.Drop(f.ctx))
 	f.keep()
 	f.wantBlocked("once that has gone", false)
@@ -134,5 +173,5 @@ func TestGatewayAsFenceWithoutTheWriteBlockIsARisk(t *testing.T) {
 	f.wantRisks("before the start", "no_write_block")
 	f.copying().copied().wantRisks("under way", "no_write_block")
 	f.asAnEarlierReleaseBeganIt()
-	f.wantRisks("in a migration that an earlier release began")
+	f.wantRisks("in a migration that an earlier release began", "no_write_block")
 }

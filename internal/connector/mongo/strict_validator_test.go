@@ -141,14 +141,10 @@ func lateRuleFreezesNoSoundRow(t *testing.T, c *mongotest.Cluster) {
 		revised.Checks = slices.DeleteFunc(slices.Clone(revised.Checks), func(check record.Check) bool { return check.Name == "noted" })
 	}
 
-	v, err := f.side.ReadScope(f.ctx, store.Scope{})
+	catalog, err := f.side.Catalog(f.ctx)
 	f.ok(err)
-	unblocked := v.State
-	unblocked.Block.Sole = false
-	for _, shut := range []bool{true, false} { // as in a rollback that is given up
-		f.okay(f.side.MoveShutters(f.ctx, &unblocked, shut))
-		f.wantSet(app, !shut, 3, "balance", 6)
-	}
+	f.shut(store.Doc("$or", catalog["accounts"].Options.Validator.Lookup("$or"))...) // as when v0.6.0 is stopped in a rollback
+	f.wantSet(app, false, 3, "balance", 6)
 	wantPayments()
 
 	err = f.side.BuildIndexes(f.ctx, f.config.Tables[0])

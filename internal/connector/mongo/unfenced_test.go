@@ -8,6 +8,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
@@ -53,45 +54,109 @@ func TestRevokeOfAUsersOwnRoleHoldsOnAClosedSide(t *testing.T) {
 	knownbug.Expect(t, "revoking a MongoDB user's own role does nothing while the side is closed", acknowledged, f.refusesWrite(f.entrances()[0]))
 }
 
-// laterWave has an earlier wave's collection, which is live, so the write block cannot be used.
-func laterWave(t *testing.T, o mongotest.Options) *fixture {
-	f := soleFixture(t, o)
-	f.config.MovedUsers = map[string][]string{"audit": f.config.AppUsers}
-	f.side = withAudit(f).open()
+// only makes a role that may use one collection.
+func (f *fixture) only(collection string) string {
+	f.run(f.admin, "createRole", "only_"+collection, "roles", bson.A{}, "privileges", bson.A{f.on(collection, "find", "insert", "update", "remove")})
+	return "only_" + collection
+}
+
+// givePass lets a user of some database write past the block.
+func (f *fixture) givePass(home, user string) {
+	f.run(f.cluster.Admin.Database("admin"), "createRole", "pass_"+user, "roles", bson.A{}, "privileges", bson.A{store.Doc("resource", store.Doc("cluster", true), "actions", bson.A{access.PassAction})})
+	f.run(f.cluster.Admin.Database(home), "grantRolesToUser", user, "roles", bson.A{store.Doc("role", "pass_"+user, "db", "admin")})
+	f.ok(f.side.Routers.Refresh(f.ctx))
+}
+
+func (f *fixture) accepting(risks ...string) *fixture {
+	f.config.Accepted = risks
+	f.side = f.open()
 	return f
+}
+
+// laterWave has an earlier wave's collection, which is live, and returns the database as that wave's login sees it.
+func laterWave(t *testing.T, o mongotest.Options) (f *fixture, earlier *mongo.Database) {
+	f = withAudit(soleFixture(t, o))
+	f.run(f.admin, "updateUser", mongotest.AppUser, "roles", bson.A{f.only("accounts")})
+	earlier = f.addUser(f.database.Name, "auditor", f.only("audit"))[0]
+	f.givePass(f.database.Name, "auditor")
+	f.config.MovedUsers = map[string][]string{"audit": {"auditor"}}
+	f.side = f.open()
+	f.wantRisks("in a later wave that has its own login")
+	return f, earlier
+}
+
+func (f *fixture) wantAuditWritten(earlier *mongo.Database) {
+	f.Helper()
+	f.okay(earlier.Collection("audit").InsertOne(f.ctx, store.Doc()))
 }
 
 func TestNewUserCannotDeleteInALaterWave(t *testing.T) {
 	t.Parallel()
-	f := laterWave(t, mongotest.Options{}).live().rolledBack()
-	f.ok(f.apply(f.put(account(1, 0, "x"))))
+	f, earlier := laterWave(t, mongotest.Options{})
+	f.ok(f.live().side.ReadyToFreeze(f.ctx))
+	f.ok(f.rolledBack().apply(f.put(account(1, 0, "x"))))
+	f.wantBlockedTo("rolled back", f.addUser(f.database.Name, "newcomer", "readWrite")[0])
+	f.ok(f.refusesDelete(earlier))
+	f.keep() // The newcomer may write to the earlier wave, and has no pass.
+	f.wantBlocked("beside a writer who has no pass", true)
+	f.wantRisks("beside a writer who has no pass", "shared_database", "shared_database")
+	f.wantRows(account(1, 0, "x"))
+	f.wantAuditWritten(earlier)
+}
+
+// A side that is prepared beside a writer with no pass stores what v0.6.0 did in a later wave.
+func TestUpgradedLaterWaveHasTheBlockAtOnce(t *testing.T) {
+	t.Parallel()
+	f := withAudit(soleFixture(t, mongotest.Options{})).live()
+	f.pay()
+	f.ok(f.side.ReadyToFreeze(f.ctx))
+	f.rolledBack().keep()
+	f.wantRisks("as it was upgraded", "shared_database", "shared_database")
 	verdict := f.refusesDelete(f.addUser(f.database.Name, "newcomer", "readWrite")[0])
-	knownbug.Expect(t, "in a later wave, whom MongoDB's roles miss can delete on a closed side", acknowledged, verdict)
+	knownbug.Expect(t, "a later wave that an earlier release began has no write block until its users get a pass", acknowledged, verdict)
+
+	f.run(f.admin, "dropUser", "newcomer")
+	f.givePass(f.database.Name, mongotest.AppUser)
+	f.accepting("shared_database").keep()
+	f.wantBlocked("after the changelog's step", true)
+	f.wantAuditWritten(f.entrances()[0])
+	f.ok(f.side.ReadyToSeal(f.ctx))
+	f.moveFence(side.Sealed, side.Live)
+	f.pay()
+}
+
+func TestHolderOfAPassCannotDeleteUnderANewRole(t *testing.T) {
+	t.Parallel()
+	f, earlier := laterWave(t, mongotest.Options{})
+	f.ok(f.copying().copied().apply(f.put(account(1, 0, "x"))))
+	f.run(f.admin, "grantRolesToUser", "auditor", "roles", bson.A{"readWrite"})
+	knownbug.Expect(t, "the holder of a pass who is granted a role can write to a closed side until the leader's next look", acknowledged, f.refusesDelete(earlier))
+	f.keep()
+	f.ok(f.refusesWrite(earlier))
+	f.wantRisks("with a pass and a right to the wave", "shared_database")
 }
 
 func TestWritersWhomRolesDoNotStopInALaterWave(t *testing.T) {
 	t.Parallel()
-	f := laterWave(t, mongotest.Options{Shards: 1}).copying().copied()
-	knownbug.Expect(t, "a new MongoDB user writes to a later wave that has never been live", acknowledged, f.refusesWrite(f.addUser(f.database.Name, "early", "readWrite")[0]))
-	f.run(f.admin, "delete", "accounts", "deletes", bson.A{store.Doc("q", store.Doc(), "limit", 0)})
+	f, earlier := laterWave(t, mongotest.Options{Shards: 1})
+	f.copying().copied().awaitBlock()
+	f.wantBlocked("before the first cutover", true)
+	f.wantAuditWritten(earlier)
 	f.ok(f.side.ReadyToSeal(f.ctx))
 	f.moveFence(side.Sealed, side.Live)
 	idle := f.entrances()[0]
 	f.okay(idle.Collection("accounts").InsertOne(f.ctx, accountDocument(1)))
 
 	f.ok(f.watchedFreeze(func() {})())
-	knownbug.Expect(t, "a new user writes to a later wave after a sharded rollback's last look", acknowledged, f.refusesWrite(f.addUser(f.database.Name, "newcomer", "readWrite")[0]))
+	f.awaitBlock()
+	f.wantBlocked("after a rollback's last look", true)
 
 	f.moveFence(side.Closed, side.Standby)
+	f.wantAuditWritten(earlier)
 	f.ok(f.cluster.HoldCaches(f.ctx))
 	f.ok(f.side.Routers.Refresh(f.ctx)) // The routers forget the application's rights, as they do by themselves.
-	f.cluster.Config.Members[0].Kill()
-	_, verdict := idle.Collection("accounts").DeleteOne(f.ctx, store.Doc("_id", 1))
-	// A write error comes after the check of rights. The router would have made that write had it found the shard.
-	if _, tried := errors.AsType[mongo.WriteException](verdict); tried || verdict == nil {
-		verdict = errors.New("the router let the write through")
-	}
-	knownbug.Expect(t, "without config servers an idle connection deletes on a later wave's closed side", "let the write through", store.Ignoring(verdict, store.CodeUnauthorized))
+	// The router may by now have to ask for its shards again, and then fails before the block can refuse.
+	f.require(f.deletesWithoutConfigServers(idle) != nil, "without config servers, a new user deleted on the closed side")
 }
 
 func TestNewUserCannotWriteInAShardedCutoverThatIsGivenUp(t *testing.T) {
@@ -120,11 +185,8 @@ func TestUserOfOneShardCannotWriteToAClosedSide(t *testing.T) {
 	f.moveFence(side.Closed, side.Standby)
 	f.wantBlockedTo("rolled back", db)
 
-	// Where the block cannot be used, its writes give a rollback up, and meet the shutter.
-	withAudit(f).keep()
-	f.awaitShut()
-	f.wantShutTo(db)
-	knownbug.Expect(t, "without the write block, a user who is defined on a shard can delete on a closed side", acknowledged, f.refusesDelete(db))
+	// Where the operator does without the block, its writes give a rollback up.
+	withAudit(f).accepting("shared_database").keep()
 	f.ok(f.side.ReadyToSeal(f.ctx))
 	f.moveFence(side.Sealed, side.Live)
 	report := f.watchedFreeze(func() {})
@@ -135,17 +197,23 @@ func TestUserOfOneShardCannotWriteToAClosedSide(t *testing.T) {
 func TestRouterThatCannotReadRightsKeepsAClosedSideClosed(t *testing.T) {
 	t.Parallel()
 	f := soleFixture(t, mongotest.Options{Shards: 1}).live()
-	c, idle := f.cluster, f.entrances()[0]
+	idle := f.entrances()[0]
 	f.okay(idle.Collection("accounts").InsertOne(f.ctx, accountDocument(1)))
 	f.rolledBack()
-	f.ok(c.HoldCaches(f.ctx))
+	f.ok(f.cluster.HoldCaches(f.ctx))
 	f.ok(f.side.Routers.Refresh(f.ctx)) // The routers forget the application's rights, as they do by themselves.
+	err := f.deletesWithoutConfigServers(idle)
+	f.require(store.HasCode(err, codeWritesBlocked), "without config servers, a delete on the closed side gave %v", err)
+}
+
+// deletesWithoutConfigServers wants an idle connection's delete to fail, and returns what that of a user gives whom the router knows.
+func (f *fixture) deletesWithoutConfigServers(idle *mongo.Database) error {
 	// The router lets this user through at once, as it does the idle connection once it has given up on the config servers.
 	known := f.addUser(f.database.Name, "known", "readWrite")[0]
 	f.wantBlockedTo("rolled back", known)
-	c.Config.Members[0].Kill()
-	_, err := known.Collection("accounts").DeleteOne(f.ctx, store.Doc("_id", 1))
-	f.require(store.HasCode(err, codeWritesBlocked), "without config servers, a delete on the closed side gave %v", err)
-	_, err = idle.Collection("accounts").DeleteOne(f.ctx, store.Doc("_id", 1)) // By then the router may have lost its way to the shard.
+	f.cluster.Config.Members[0].Kill()
+	_, refusal := known.Collection("accounts").DeleteOne(f.ctx, store.Doc("_id", 1))
+	_, err := idle.Collection("accounts").DeleteOne(f.ctx, store.Doc("_id", 1)) // By then the router may have lost its way to the shard.
 	f.require(err != nil, "without config servers, an idle connection deleted on the closed side")
+	return refusal
 }

@@ -274,5 +274,5 @@ func (v *mongoViewer) find(ctx context.Context, table string, filter bson.M, fou
 	})
 }
 
-// bypassing marks the context of an administrator's put, which passes a shut collection.
+// bypassing marks the context of an administrator's put, which passes any validator.
 type bypassing struct{}

@@ -15,7 +15,9 @@ type Users interface {
 	Close(ctx context.Context, to Level, last uint64, writing bool) error
 	RefuseNewcomers(ctx context.Context) error
 	Release(ctx context.Context) error
-	WrittenDatabases(ctx context.Context) ([]string, error)
+	Pause(ctx context.Context) error
+	Elsewhere(ctx context.Context) (map[string]Writers, error)
+	Beside(ctx context.Context, others []string) (writers Writers, mixed []UserName, err error)
 	Problems(ctx context.Context, running bool) ([]side.Problem, error)
 }
 
@@ -44,14 +46,22 @@ func (GatewayOnly) RefuseNewcomers(context.Context) error { return nil }
 // Release does nothing.
 func (GatewayOnly) Release(context.Context) error { return nil }
 
-// WrittenDatabases knows of none.
-func (GatewayOnly) WrittenDatabases(context.Context) ([]string, error) { return nil, nil }
+// Pause does nothing.
+func (GatewayOnly) Pause(context.Context) error { return nil }
+
+// Elsewhere knows of nobody.
+func (GatewayOnly) Elsewhere(context.Context) (map[string]Writers, error) { return nil, nil }
+
+// Beside knows of nobody.
+func (GatewayOnly) Beside(context.Context, []string) (Writers, []UserName, error) {
+	return Writers{}, nil, nil
+}
 
 // Problems says what the file has given up.
 func (GatewayOnly) Problems(context.Context, bool) ([]side.Problem, error) {
 	return []side.Problem{{
-		Text: "with `fence: gateway` those who connect to a target directly can read it while it is not live, and without the write block it refuses only their inserts and updates, and not within a switch; " +
+		Text: "with `fence: gateway` those who connect to a target directly can read it while it is not live, and only the write block refuses their writes; " +
 			"what they get past it goes on record as foreign, and is not carried over",
-		Fix: "have the application use the gateway until finish: where MongoDB has its write block, that refuses every plain driver's writes until then", Warning: true,
+		Fix: "have the application use the gateway until finish, since the write block stays on until then", Warning: true,
 	}}, nil
 }

@@ -30,9 +30,9 @@ func (s *survey) swaps() (swaps []swap) {
 		if adopting {
 			w.drop = []string{recordedPrefix + user.Name.String()}
 		}
-		fenced, reader, held, has := s.fenced(user), s.among(s.Config.Readers, user), s.held(user), user.rolesIn(s.db)
+		reader, held, has := s.among(s.Config.Readers, user), s.held(user), user.rolesIn(s.db)
 		for _, name := range append(held, s.owed(user)...) {
-			if !fenced || !s.reaches(s.roles[name].Privileges, closedActions) {
+			if !s.standsIn(user, name) {
 				if slices.Contains(recorded, name) {
 					w.grant = append(w.grant, name)
 				}
@@ -79,10 +79,7 @@ func (s *survey) surplus(has []string, reader bool) (names []string) {
 // taken lists, in order, the roles that each user is owed once the swaps are made.
 func (s *survey) taken() (users []User) {
 	for _, user := range s.users {
-		names := s.owed(user)
-		if s.fenced(user) {
-			names = append(names, slices.DeleteFunc(s.held(user), func(name string) bool { return !s.reaches(s.roles[name].Privileges, closedActions) })...)
-		}
+		names := append(s.owed(user), slices.DeleteFunc(s.held(user), func(name string) bool { return !s.standsIn(user, name) })...)
 		slices.Sort(names)
 		owed := User{Name: user.Name}
 		for _, name := range slices.Compact(names) {

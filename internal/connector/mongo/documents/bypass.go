@@ -13,7 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/record"
 )
 
-// ShutterTitle is the title of the validator that closes a collection. Its refusal blames no row.
+// ShutterTitle is the title of the validator with which earlier releases closed a collection. Its refusal blames no row.
 const ShutterTitle = "tidemark: closed"
 
 type bypassKey struct{}

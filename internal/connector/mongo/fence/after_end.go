@@ -12,7 +12,7 @@ import (
 
 // This file completes what an abort began: this release's, or that of an earlier one, which left its copies in place behind the roles.
 
-// keepAfterEnd looks after a database whose migration has ended. It lifts a block or a shutter that has come late,
+// keepAfterEnd looks after a database whose migration has ended. It lifts a block that has come late,
 // as one does that a frozen router has held.
 func (s *Keeper) keepAfterEnd(ctx context.Context) error {
 	v, err := s.ReadView(ctx)
@@ -22,8 +22,7 @@ func (s *Keeper) keepAfterEnd(ctx context.Context) error {
 	if v.Block.Ours() {
 		err = s.keepLifted(ctx, &v.State)
 	}
-	v.Ended = true // also where no state is left
-	return errors.Join(err, s.fitShuttersTo(ctx, &v.State), s.CompleteAbort(ctx, &v.State))
+	return errors.Join(err, s.CompleteAbort(ctx, &v.State))
 }
 
 // Lingers reports whether users may still hold stand-ins for the sake of an aborted copy.

@@ -17,7 +17,7 @@ import (
 )
 
 // This file works MongoDB's write block, with which the data nodes refuse every write of anyone but Tidemark and
-// the administrators. It covers the whole cluster, so it takes the shutters' place only where the migration has that to itself.
+// the administrators. It covers the whole cluster, so whoever else writes there holds a pass.
 //
 // It is set after the roles have closed and lifted before they open, so whoever obeys those never meets it.
 // It stays until a cutover is decided, and calls off any index build in its way.
@@ -33,6 +33,10 @@ const (
 	// BlockTime is how long a replica set works on one command, or an opening waits behind routers, and
 	// blockRound how long a keeper waits for it.
 	BlockTime, blockRound = 2 * time.Second, 3 * time.Second
+	// lockTime is how long the command may hold up others behind a transaction that nobody can end.
+	lockTime = 300 * time.Millisecond
+	// expelAfter is how long it waits before it ends the transactions in its way.
+	expelAfter = 100 * time.Millisecond
 	// LastCall is the least time in which a freeze sets the block, and its switch is then decided.
 	LastCall = 300 * time.Millisecond
 	// reliftInterval is how often the shards of a live side are told again. One that is restored alone brings its old block back.
@@ -47,7 +51,7 @@ const (
 
 // WantsBlock reports whether the write block should be on in this state.
 func WantsBlock(st *store.State) bool {
-	return st.Block.Sole && !st.Ended && (st.Step != side.Live || st.Block.Standing)
+	return st.Block.Used && !st.Ended && (st.Step != side.Live || st.Block.Standing)
 }
 
 // BlockRecord is MongoDB's own record of the write block.
@@ -82,7 +86,7 @@ func (s *Keeper) FitBlock(ctx context.Context, st *store.State) (err error) {
 	case st.Step == side.Live && !WantsBlock(st):
 		return s.keepLifted(ctx, st)
 	case st.Step == side.Live || st.Step == side.Standby:
-		if st, err = s.NoteNeighbors(ctx, st); err != nil {
+		if st, err = s.noteNeighbors(ctx, st); err != nil {
 			return err
 		}
 	default:
@@ -125,6 +129,43 @@ func (s *Keeper) keepLifted(ctx context.Context, st *store.State) error {
 	}
 	s.relifted.Store(time.Now().Unix())
 	return s.Lift(ctx, st.Fence())
+}
+
+// RehearseBlock has status tell early of what would refuse a rollback. Before a cutover Risks does that.
+func (s *Keeper) RehearseBlock(ctx context.Context, st *store.State) error {
+	if st.Step != side.Live {
+		return nil
+	}
+	return s.refuseNewNeighbors(ctx, st)
+}
+
+// ReadyToLift comes before a cutover. If Tidemark has lost the right to lift the block, the opening would fail after the decision.
+func (s *Keeper) ReadyToLift(ctx context.Context, st *store.State) (err error) {
+	if err := s.refuseNewNeighbors(ctx, st); err != nil {
+		return err
+	}
+	if st, err = s.noteNeighbors(ctx, st); err != nil || WantsBlock(st) {
+		return err
+	}
+	return s.Unblock(ctx, st)
+}
+
+// ReadyToBlock comes before a rollback. A block that stands cannot be left to the pause, so one that is missing is set now.
+func (s *Keeper) ReadyToBlock(ctx context.Context, st *store.State) error {
+	if err := s.refuseNewNeighbors(ctx, st); err != nil {
+		return err
+	}
+	st, err := s.noteNeighbors(ctx, st)
+	if err != nil || st.Step != side.Live || !WantsBlock(st) {
+		return err
+	}
+	if err := s.FitBlock(ctx, st); err != nil {
+		return err
+	}
+	if r, err := s.ReadBlock(ctx); err != nil || r.On {
+		return err
+	}
+	return errors.New("MongoDB's write block is off. Setting it needs a moment with no long transaction open, and on a sharded cluster the privilege killop")
 }
 
 // BlockInPause completes a freeze, but for a hasty one: a block that meets a dying shard sticks, and would outlast an attempt that is given up.
@@ -184,10 +225,10 @@ func (s *Keeper) AwaitPrimaries(ctx context.Context) error {
 func (s *Keeper) CountBlock(ctx context.Context, st *store.State, answered int64) error {
 	_, err := s.ChangeState(ctx, func(now *store.State) error {
 		now.Block.Sent, now.Block.Answered = now.Block.Sent+1, now.Block.Answered+answered
-		if err := now.At(s.Config.Migration, st.Fence()); err != nil || now.Block.Sole {
+		if err := now.At(s.Config.Migration, st.Fence()); err != nil || now.Block.Used {
 			return err
 		}
-		return errors.New("the cluster has just got other users")
+		return errors.New("the write block has just been given up")
 	})
 	return err
 }
@@ -210,12 +251,18 @@ func (s *Keeper) Block(ctx context.Context, st *store.State) error {
 }
 
 func (s *Keeper) blockAndMend(ctx context.Context, st *store.State) error {
-	if err := s.CountBlock(ctx, st, 0); err != nil {
+	resume, err := s.hush(ctx, st)
+	if err == nil {
+		err = s.CountBlock(ctx, st, 0)
+	}
+	if err != nil {
+		resume()
 		return err
 	}
 	stop := s.prodConfigServers(ctx)
 	sending := s.SendBlock(ctx, true)
 	stop()
+	resume()
 	refused, _ := errors.AsType[mongo.CommandError](sending)
 	now, err := s.ChangeState(ctx, func(now *store.State) error {
 		if now.Block.Answered >= now.Block.Sent { // The state is no longer the one that counted it.
@@ -351,7 +398,7 @@ func (s *Keeper) LiftForgotten(ctx context.Context) error {
 	if err != nil || v.Revision > 0 || s.Config.NeverRan {
 		return err
 	}
-	if sole, err := s.sole(ctx, &v.State); err != nil || !sole {
+	if usable, err := s.usable(ctx, &v.State); err != nil || !usable {
 		return err
 	}
 	if r, err := s.ReadBlock(ctx); err != nil || !r.On {

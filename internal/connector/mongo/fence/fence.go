@@ -69,9 +69,6 @@ func (s *Keeper) Move(ctx context.Context, to side.Fence) (side.Position, error)
 // would pile up through a replica set's election, and then each make its own roles.
 func (s *Keeper) goLive(ctx context.Context, attempt, reached uint64) error {
 	to := side.Fence{Attempt: attempt, Step: side.Live}
-	if err := s.unshutInPause(ctx, to, reached); err != nil {
-		return err
-	}
 	// Just after an election each wait for a majority can take 2 s. An opening waits as late as it can.
 	control := s.Control.Clone(options.Collection().SetWriteConcern(writeconcern.W1()))
 	try := func(ctx context.Context) (*store.State, error) {
@@ -128,18 +125,12 @@ func (s *Keeper) close(ctx context.Context, st *store.State) (side.Position, err
 		group.Go(func() error { return s.shaper.SetImages(closing, true) })
 		group.Go(func() error { return s.noteEnds(closing, to) })
 	}
-	if to.Step == side.Sealed && st.Served {
-		group.Go(func() error { return s.FitShutters(closing) })
-	}
 	if err := group.Wait(); err != nil {
 		return side.Position{}, err
 	}
 	switch to.Step {
 	case side.Frozen:
 		if err := s.BlockInPause(ctx, st); err != nil {
-			return side.Position{}, err
-		}
-		if err := s.shutInPause(ctx, st); err != nil {
 			return side.Position{}, err
 		}
 	case side.Closed:
@@ -149,7 +140,7 @@ func (s *Keeper) close(ctx context.Context, st *store.State) (side.Position, err
 			}
 		}
 	case side.Standby:
-		_, _ = s.KeepBlock(ctx, st), s.KeepShutters(ctx, st) // Replay need not wait. KeepFence goes on with them, and tells of a failure.
+		_, _ = s.KeepBlock(ctx, st), s.keepBypass(ctx, st) // Replay need not wait. KeepFence goes on with them, and tells of a failure.
 	default:
 	}
 	if to.Step == side.Frozen || to.Step == side.Sealed {
@@ -212,23 +203,14 @@ func (s *Keeper) open(ctx context.Context, st *store.State) error {
 	return err
 }
 
-// admit lifts the shutters and the block while it makes the roles. It grants those last, so that the application meets
+// admit lifts the block while it makes the roles. It grants those last, so that the application meets
 // no new error, unless the lifting is slow: MongoDB answers that only once a majority has it. It returns what sendLift does.
 func (s *Keeper) admit(ctx context.Context, st *store.State) (undone int64, err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	lifting, lifted := context.WithTimeout(ctx, BlockTime)
 	defer lifted()
-	group.Go(func() error {
-		var both errgroup.Group
-		both.Go(func() (err error) {
-			undone, err = s.unblockInPause(ctx, st)
-			return err
-		})
-		if st.Served && s.shutsInPause() {
-			both.Go(func() error { return s.FitShutters(ctx) })
-		}
-		err := both.Wait()
-		if err == nil {
+	group.Go(func() (err error) {
+		if undone, err = s.unblockInPause(ctx, st); err == nil {
 			lifted()
 		}
 		return err

@@ -61,7 +61,7 @@ func (s *Keeper) accessBy(st *store.State, look func(context.Context) (*store.Vi
 	}
 }
 
-// keep brings under the fence the users and roles that are new, and mends the write block and the shutters.
+// keep brings under the fence the users and roles that are new, and mends the write block.
 func (s *Keeper) keep(ctx context.Context) error {
 	if s.Config.Migration == "" {
 		return s.keepAfterEnd(ctx)
@@ -69,10 +69,10 @@ func (s *Keeper) keep(ctx context.Context) error {
 	if s.Config.Aborted {
 		return s.Keeping(ctx, s.shelveRestored, s.KeepBlock)
 	}
-	if s.Config.Finished { // A block or a shutter could refuse a restore that is still under way.
+	if s.Config.Finished { // A block could refuse a restore that is still under way.
 		return s.Keeping(ctx, s.KeepUsers)
 	}
-	return s.Keeping(call.SharingListing(ctx), s.KeepUsers, s.keepRouters, s.KeepBlock, s.KeepShutters)
+	return s.Keeping(call.SharingListing(ctx), s.keepHush, s.KeepUsers, s.keepRouters, s.KeepBlock, s.keepBypass)
 }
 
 // Keeping does some duties while the migration is under way.
@@ -94,6 +94,9 @@ func (s *Keeper) Keeping(ctx context.Context, duties ...func(context.Context, *s
 
 // KeepUsers is FenceUsers, and then makes the routers and open sessions feel any change.
 func (s *Keeper) KeepUsers(ctx context.Context, st *store.State) error {
+	if st.Block.Hushed() { // It would give back the rights that have just been taken.
+		return nil
+	}
 	changed, err := s.FenceUsers(ctx, st)
 	if changed {
 		s.Added.With(s.Routers).Reopen(ctx)

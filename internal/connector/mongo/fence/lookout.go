@@ -17,7 +17,7 @@ import (
 // are silent make no user, and a rollback that was given up would have to wait for them.
 const usersTime = 300 * time.Millisecond
 
-// lookout finds whom the roles and the shutters have missed, while their writes can still stay live.
+// lookout finds whom the roles have missed, while their writes can still stay live.
 type lookout struct {
 	*changelog.Tail
 	keeper *Keeper

@@ -59,7 +59,7 @@ func (s *Keeper) keeperOfRoles(ctx context.Context, patience time.Duration) (pri
 // AwaitSecondaries fails, before a rollback's pause, for a member that the pause could not wait for.
 func (s *Keeper) AwaitSecondaries(ctx context.Context, patience time.Duration) error {
 	return s.Keeping(ctx, func(ctx context.Context, st *store.State) error {
-		if s.Sharded() && st.Block.Sole { // The pause will not wait for them.
+		if s.Sharded() && st.Block.Used { // The pause will not wait for them.
 			return s.awaitSecondaries(ctx, CatchUpTime, patience)
 		}
 		return s.awaitSecondaries(ctx, lagInPause, patience)

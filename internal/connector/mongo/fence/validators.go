@@ -3,6 +3,7 @@ package fence
 import (
 	"context"
 	"errors"
+	"maps"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
@@ -25,7 +26,7 @@ func (s *Keeper) SetValidators(ctx context.Context, level store.Vigilance, colle
 func (s *Keeper) exemptReplay(ctx context.Context, st *store.State) (*store.View, error) {
 	catalog, err := s.shaper.Catalog(ctx)
 	if err == nil {
-		_, err = s.readyToShut(ctx, st, catalog)
+		err = s.noteBypass(ctx, st, catalog)
 	}
 	if err != nil {
 		return nil, err
@@ -44,16 +45,28 @@ func (s *Keeper) UndoLateWork(ctx context.Context) error {
 		filling := func(c *store.Collection, entry store.CatalogEntry) shape.LateRules {
 			if late := shape.LateRulesOf(c, entry); !late.None() {
 				has, _ := entry.OwnValidator()
-				if _, title := shape.ValidatorUnder(c, &v.State, store.RefusesUnfit, late); has == title {
+				if _, title := shape.ValidatorUnder(c, &v.State, store.RefusesUnfit, late); has == title || entry.Shut() {
 					return late
 				}
 			}
 			return shape.LateRules{}
 		}
 		err = errors.Join(s.shaper.ChangeValidators(ctx, &v.State, store.RefusesUnfit, s.Tables, filling), s.shaper.SetImages(ctx, true))
+	} else if err == nil && v.Step == side.Standby && v.Served && (v.Block.Used || s.mayGoWithoutBlock()) {
+		err = s.replaceShut(ctx, &v.State)
 	}
 	if err != nil {
 		return err
 	}
 	return s.shaper.DropGivenUp(ctx)
+}
+
+// replaceShut takes away the validators with which an earlier release closed a standby. No chunk that replay writes can move past one.
+func (s *Keeper) replaceShut(ctx context.Context, st *store.State) error {
+	catalog, err := s.shaper.Catalog(ctx)
+	shut := maps.Clone(s.Tables)
+	if maps.DeleteFunc(shut, func(name string, _ *store.Collection) bool { return !catalog[name].Shut() }); err != nil || len(shut) == 0 {
+		return err
+	}
+	return s.shaper.ChangeValidators(ctx, st, store.RefusesUnfit, shut, nil)
 }

@@ -156,7 +156,7 @@ func (s *Server) executeGroup(ctx context.Context, c *caller, txns []side.Txn, o
 	}
 }
 
-func (s *Server) commitGroup(ctx context.Context, c *caller, txns []side.Txn, outcomes []side.Outcome) (uint64, error) {
+func (s *Server) tryGroup(ctx context.Context, c *caller, txns []side.Txn, outcomes []side.Outcome) (uint64, error) {
 	// Gateways keep asking a closed side all through a switch. One plain read answers them, since a refusal is always safe.
 	if s.refusing.Load() {
 		if v, err := s.ReadView(ctx); err != nil {
@@ -183,6 +183,8 @@ func (s *Server) commitGroup(ctx context.Context, c *caller, txns []side.Txn, ou
 				return side.ErrNotPrepared
 			} else if s.Outdated(st) {
 				return store.ErrOldPlan
+			} else if st.Block.Hushed() {
+				return errHushed
 			}
 			return s.admitAny(v, txns, c.knownAttempt)
 		},

@@ -21,6 +21,8 @@ type Server struct {
 	realKeys realKeys
 	// refusing says that the fence refused the whole of the gateway's latest group.
 	refusing atomic.Bool
+	// hushed says that a group has found the write block being set.
+	hushed atomic.Bool
 }
 
 // New returns the Server of a database.

@@ -46,10 +46,10 @@ func (s *Shaper) ChangeValidators(ctx context.Context, seen *store.State, level 
 		}
 		validator, title := ValidatorUnder(c, seen, level, late)
 		has, ours := entry.OwnValidator()
-		if !exists || !ours || has == title || entry.Shut() && seen.Served && !seen.Ended && seen.Step != side.Live {
+		if !exists || !ours || has == title {
 			continue
 		}
-		if _, full := ValidatorUnder(c, seen, store.RefusesUnfit, LateRules{}); level == store.RefusesSourceSpellings && has == full {
+		if _, full := ValidatorUnder(c, seen, store.RefusesUnfit, LateRules{}); level == store.RefusesSourceSpellings && (has == full || entry.Shut()) {
 			continue
 		}
 		if level == store.RefusesSourceSpellings && seen.Bypass { // replay passes any validator, and a cutover sets the right one

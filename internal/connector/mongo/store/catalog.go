@@ -45,7 +45,7 @@ func (s *Store) IsEmpty(ctx context.Context, collection string) (bool, error) {
 	return errors.Is(err, mongo.ErrNoDocuments), IgnoringErr(err, mongo.ErrNoDocuments)
 }
 
-// Shut reports whether the collection's validator is a shutter.
+// Shut reports whether the collection has the validator with which v0.6.0 and earlier refused every insert and update.
 func (e CatalogEntry) Shut() bool {
 	title, _ := e.Options.Validator.Lookup("$jsonSchema", "title").StringValueOK()
 	return title == documents.ShutterTitle

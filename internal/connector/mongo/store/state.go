@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
@@ -48,12 +49,10 @@ type State struct {
 	Routers []routers.Alias `bson:"routers,omitempty"`
 	// Lent says that users may have been lent their own roles.
 	Lent bool `bson:"lent,omitempty"`
-	// Served says that the collections are shut while the side is closed: from its first freeze on, or under `fence: gateway` from the start.
+	// Served says that the side has had a freeze. Under `fence: gateway` earlier releases set it from the start.
 	Served bool `bson:"served,omitempty"`
 	// Block is MongoDB's write block, which outlasts a migration if it comes late.
 	Block WriteBlock `bson:"block"`
-	// Asked says that the migration began under a release that has the fence's risks accepted by name.
-	Asked bool `bson:"asked,omitempty"`
 	// Bypass has replay and the copy bypass the validators, but for those of the Unbypassed collections.
 	Bypass     bool     `bson:"bypass,omitempty"`
 	Unbypassed []string `bson:"unbypassed,omitempty"`
@@ -196,15 +195,28 @@ func (s *Store) ChangeStateIn(ctx context.Context, control *mongo.Collection, ch
 
 // WriteBlock is what the state knows of the block.
 type WriteBlock struct {
-	// Sole says that the migration had the cluster to itself at the last look, and Tidemark the rights.
-	Sole bool `bson:"sole"`
-	// Standing says that it stays on while the side is live. A migration that an earlier release began lifts it then, for its plain drivers.
+	// Used says that the migration has the block whenever the side is closed.
+	Used bool `bson:"sole"`
+	// Standing says that it stays on while the side is live. A migration that an earlier release began gets that once it is closed, or about to be.
 	Standing bool `bson:"standing,omitempty"`
+	// Beside says that the database is sharded and has other collections, whose users are stopped while the block is set.
+	Beside bool `bson:"beside,omitempty"`
+	// HushedUntil, unless zero, is when that ends at the latest, in milliseconds.
+	HushedUntil int64 `bson:"hushedUntil,omitempty"`
 	// Sent counts the commands that set it, and Answered those that can no longer come late.
 	// Lifted is what Answered was before the latest lifting.
 	Sent     int64 `bson:"sent"`
 	Answered int64 `bson:"answered"`
 	Lifted   int64 `bson:"lifted"`
+}
+
+// HushTime is the longest that the users of other collections are stopped.
+const HushTime = 3 * time.Second
+
+// Hushed reports whether they are stopped now. A clock that is far off does not prolong that.
+func (b WriteBlock) Hushed() bool {
+	left := time.Until(time.UnixMilli(b.HushedUntil))
+	return left > 0 && left < 2*HushTime
 }
 
 // Ours reports whether a block of Tidemark's may be on, or on its way. Any other is left alone.

@@ -1,13 +1,9 @@
 package mongo
 
 import (
-	"fmt"
-	"regexp"
 	"testing"
-	"time"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -34,7 +30,7 @@ func (f *fixture) moveDuring(to *mongotest.ReplicaSet, meanwhile func()) error {
 	return <-moved
 }
 
-func TestChunkOfAShutCollectionMovesWhileReplayWritesIt(t *testing.T) {
+func TestChunkMovesAfterARollbackWhileReplayWritesIt(t *testing.T) {
 	t.Parallel()
 	f := soleFixture(t, twoShardsThatCanHang).live().rolledBack()
 	c := f.cluster
@@ -42,29 +38,10 @@ func TestChunkOfAShutCollectionMovesWhileReplayWritesIt(t *testing.T) {
 	f.ok(f.apply(f.put(account(7, 0, "x"))))
 	f.moveChunk(7) // It ends on the last shard.
 	f.ok(f.moveDuringAWrite(c.Sets[0]))
+	f.wantBlocked("after the move", true)
+	withAudit(f).accepting("shared_database")
+	f.ok(persist(f.ctx, func() error { return f.side.KeepFence(f.ctx) }))
+	f.require(!f.blockIsOn(), "the block has stayed")
 	f.ok(f.moveDuringAWrite(c.Sets[1]))
 	f.wantRows(account(7, 1, c.Sets[1].Name))
-	f.wantBlocked("after the moves", true)
-}
-
-func TestChunkMovesBehindAShutterWhileReplayWritesIt(t *testing.T) {
-	t.Parallel()
-	c := mongotest.New(t, twoShardsThatCanHang)
-	f := newFixture(t, c).live().rolledBack()
-	f.ok(f.apply(f.put(account(7, 0, "x"))))
-	f.moveChunk(7) // It ends on the last shard.
-	f.ok(f.side.ReadyToSeal(f.ctx))
-	f.wantShut("ready for a cutover", false)
-	f.ok(f.moveDuringAWrite(c.Sets[0]))
-
-	f.side.Ready.Load().Until = time.Now() // which does not come
-	f.awaitShut()
-	verdict := f.moveDuringAWrite(c.Sets[1])
-	if verdict != nil { // Only the recipient's log says why.
-		log, err := c.Sets[1].Members[0].Run(f.ctx, store.Doc("getLog", "global"))
-		f.ok(err)
-		verdict = fmt.Errorf("%w: %s", verdict, regexp.MustCompile(`migrate failed: \w+`).Find(log))
-	}
-	f.wantRows(account(7, 1, c.Sets[1].Name))
-	knownbug.Expect(t, "without the write block, a chunk of a shut collection cannot move while replay writes it", "DocumentValidationFailure", verdict)
 }
