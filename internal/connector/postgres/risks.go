@@ -17,6 +17,7 @@ func (s *Side) Risks(ctx context.Context) ([]side.Problem, error) {
 		s.AllTablesRisks,
 		s.ofTables(s.ReachingTriggers),
 		s.ofTables(s.ColumnRightRisks),
+		s.ofTables(s.GrantRisks),
 		s.largeObjectRisks,
 		s.ofTables(s.LockRisks),
 		s.indexRisks,

@@ -25,7 +25,7 @@ type Readier interface {
 	ReadyToFreeze(ctx context.Context) error
 
 	// PostLookout is called on the live side after those, since a freeze that rests on them can miss a
-	// writer who has come meanwhile, and whose writes would be left behind. The lookout outlasts ctx.
+	// writer who has come meanwhile, and whose writes would be left behind. The lookout outlasts ctx. It is nil if none is needed.
 	PostLookout(ctx context.Context) (Lookout, error)
 }
 

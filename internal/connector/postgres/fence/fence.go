@@ -20,13 +20,13 @@ func (s *Keeper) KeepFence(ctx context.Context) error {
 		if reopened {
 			s.closeStandbys(ctx, fence)
 		}
-		return errors.Join(err, s.State.FinishOpening(ctx))
+		return errors.Join(err, s.State.FinishOpening(ctx), s.ungate(ctx, fence))
 	} else if err != nil || fence.Step != side.Standby {
 		return err
 	}
 	defer s.closeStandbys(ctx, fence)
 	err = store.Once(ctx, s.Reclosed, s.State, "", func() error {
-		return errors.Join(s.State.Reclose(ctx), s.State.EnlistNamesakes(ctx, s.Planned()))
+		return errors.Join(s.State.Reclose(ctx), s.State.EnlistNamesakes(ctx, s.Planned()), s.State.Gate(ctx))
 	})
 	if state.Code(err) == state.LockNotAvailable { // the next call tries again
 		return nil

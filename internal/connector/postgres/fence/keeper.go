@@ -3,6 +3,8 @@
 package fence
 
 import (
+	"sync/atomic"
+
 	"github.com/tidemark/tidemark/internal/connector/postgres/store"
 )
 
@@ -12,6 +14,7 @@ type Keeper struct {
 
 	closing  standbyClosing
 	Reclosed *store.Memo[bool]
+	ready    atomic.Pointer[readiness]
 }
 
 // New returns the Keeper of a database.

@@ -92,7 +92,7 @@ func defineScript() string {
 		CREATE OR REPLACE FUNCTION _tidemark.fenced_grants(oid[], text[])
 		RETURNS TABLE (object oid, attnum int2, grantee oid, grantable boolean, privileges text[], passed_on_by oid, owner oid)
 		LANGUAGE sql STABLE AS $$` + fencedGrantsQuery + `$$;` +
-		tablesScript + clientsScript + accessScript + grantsScript + loansScript + grantsUpgradeScript + guardsScript + runsScript + sequencesScript + fenceScript +
+		tablesScript + clientsScript + accessScript + grantsScript + loansScript + gatesScript + grantsUpgradeScript + guardsScript + runsScript + sequencesScript + fenceScript +
 		lifecycleScript + restoredScript + rulesScript + keeperScript + historyScript + spoolScript + dumpsScript
 }
 

@@ -256,7 +256,7 @@ func (s State) Retire(ctx context.Context, live bool, release func() error) erro
 	} else if err != nil {
 		return err
 	}
-	if err := release(); err != nil {
+	if err := errors.Join(release(), s.Ungate(ctx, func() bool { return true })); err != nil {
 		return err
 	}
 	if last.Step == side.Retired {

@@ -178,6 +178,8 @@ func (s *Switcher) pause(ctx context.Context, now schedule.Situation, o order, r
 		} else if err != nil {
 			return err
 		}
+	}
+	if lookout != nil {
 		defer lookout.Close()
 	}
 	return s.detach(ctx, func(ctx context.Context) error { return s.attempt(ctx, now, o, lookout, report) })

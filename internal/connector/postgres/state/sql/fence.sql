@@ -53,9 +53,9 @@ BEGIN
         PERFORM _tidemark.define_read_guard(m);
     END IF;
     PERFORM _tidemark.forget_keys() WHERE was IN (2, 3, 5) AND m.step IN (1, 4, 6);
-    PERFORM _tidemark.set_keepers(m.step <> 4), _tidemark.admit_dumps();
+    PERFORM _tidemark.set_keepers(m.step <> 4 OR _tidemark.gates() <> '{}'), _tidemark.admit_dumps(), _tidemark.try_to_swing_gates(m.step IN (1, 4));
     IF m.step = 4 THEN
-        PERFORM _tidemark.open_grants(_tidemark.closed_tables());
+        PERFORM _tidemark.open_grants(_tidemark.unopened());
         PERFORM _tidemark.end_old_snapshots(m) WHERE was IN (2, 5); -- replay has stopped, so a snapshot from now on lacks nothing
         PERFORM _tidemark.move_sequences();
         RETURN;
@@ -69,7 +69,7 @@ BEGIN
         PERFORM _tidemark.move_sequences();
     END IF;
     IF m.step = 1 THEN
-        PERFORM _tidemark.open_grants(_tidemark.closed_tables());
+        PERFORM _tidemark.open_grants(_tidemark.unopened());
     ELSIF (was, m.step) <> (5, 2) THEN -- the seal is inside a switch's pause, and a standby is closed already
         PERFORM _tidemark.close_grants(m.readers);
     END IF;
@@ -117,7 +117,7 @@ END $$;
 CREATE OR REPLACE FUNCTION _tidemark.finish_opening(migration_id text) RETURNS void LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
 DECLARE
     m _tidemark.migration;
-    due oid[] := ARRAY(SELECT t FROM unnest(_tidemark.closed_tables()) AS t WHERE _tidemark.right_lacked(t) IS NULL
+    due oid[] := ARRAY(SELECT t FROM unnest(_tidemark.unopened()) AS t WHERE _tidemark.right_lacked(t) IS NULL
                        EXCEPT SELECT object FROM _tidemark.alterers(_tidemark.closed_tables()));
 BEGIN
     IF due <> '{}' THEN

@@ -18,6 +18,10 @@
     SELECT role FROM (SELECT grantee FROM grants UNION SELECT grantor FROM grants) AS named (role)
     WHERE role = 0 OR role <> quote_ident(current_user)::regrole AND CASE
         WHEN pg_get_userbyid(role) = ANY ($2::text[]) THEN role IN (SELECT reader FROM shared_readers)
+        -- These two spare a question about every user. The second is a shut gate: see gates.sql.
+        WHEN role IN (SELECT oid FROM pg_catalog.pg_roles WHERE rolcanlogin AND NOT rolsuper) THEN true
+        WHEN pg_get_userbyid(role)::text ^@ 'tidemark_gate_'
+             AND role NOT IN (SELECT roleid FROM pg_catalog.pg_auth_members WHERE member <> quote_ident(current_user)::regrole) THEN false
         ELSE EXISTS (
             SELECT FROM pg_catalog.pg_roles u
             WHERE u.rolcanlogin AND NOT u.rolsuper AND u.rolname <> ALL (current_user::text || $2::text[]) AND pg_has_role(u.oid, role, 'MEMBER')) END

@@ -160,7 +160,7 @@ BEGIN
     PERFORM _tidemark.recall(ARRAY(SELECT g FROM _tidemark.grants g WHERE lent AND grantee::oid = ANY (readers) AND object::oid = ANY (objects))) WHERE readers <> '{}';
     due := _tidemark.withheld(objects);
     PERFORM _tidemark.change_grants(false, _tidemark.placeholders(due));
-    PERFORM _tidemark.change_grants(true, due);
+    PERFORM _tidemark.change_grants(true, due), _tidemark.take_from_gates(objects);
     DELETE FROM _tidemark.grants WHERE NOT lent AND object::oid = ANY (objects);
 END $$;
 
@@ -204,5 +204,6 @@ BEGIN
         RAISE 'the migration''s user may no longer give back the rights that the fence took on the table % (fix: %)', lacked.object, lacked.fix;
     END LOOP;
     PERFORM _tidemark.change_grants(false, ARRAY(SELECT g FROM _tidemark.grants g WHERE _tidemark.right_lacked(object) IS NULL));
+    PERFORM _tidemark.drop_gates();
     DELETE FROM _tidemark.grants;
 END $$;

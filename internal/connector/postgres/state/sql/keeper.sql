@@ -70,6 +70,7 @@ DECLARE
     replication_role text := current_setting('session_replication_role');
     mentioned oid[];
 BEGIN
+    PERFORM _tidemark.yield_gates() WHERE _tidemark.gates() <> '{}';
     SELECT * INTO m FROM _tidemark.migration WHERE step IN (2, 3, 5);
     IF NOT FOUND THEN
         RETURN;
