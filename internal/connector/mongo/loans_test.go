@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
@@ -157,12 +158,22 @@ func slowLookUndoesNoRevoke(t *testing.T, c *mongotest.Cluster) {
 		wantRevoked()
 	}
 
-	// A look whose permit another drops must still have lent the role when it ends.
+	// A look whose permit another drops must still have lent the role when it ends. It stands back once, and leaves the other its permit.
 	give(readWriteStandIn)
-	overtake(2, func() {
-		_, err := look(false).Keep(f.ctx)
-		f.ok(err)
-	})
+	slow, tries := look(true), 0
+	rival := fmt.Sprintf("tidemark_fence.%s.%d.3.RIVAL", slow.Config.Migration, slow.Attempt)
+	slow.ConfirmLoan = func(ctx context.Context) error {
+		if tries++; tries > 1 {
+			return f.admin.RunCommand(ctx, bson.D{{Key: "dropRole", Value: rival}}).Err()
+		}
+		_, err := look(false).Keep(ctx)
+		f.run(f.admin, "createRole", rival, "roles", bson.A{}, "privileges", bson.A{})
+		return err
+	}
+	ctx, cancel := context.WithTimeout(f.ctx, time.Minute)
+	defer cancel()
+	_, err = slow.Keep(ctx)
+	f.ok(err)
 	revoke()
 	wantRevoked()
 }
