@@ -139,6 +139,17 @@ func (s *Side) Rehearse(ctx context.Context) error {
 	return s.Vet(ctx)
 }
 
+var _ side.Readier = (*Side)(nil)
+
+// ReadyToFreeze implements side.Readier.
+func (s *Side) ReadyToFreeze(ctx context.Context) error {
+	moved, err := s.GateForCutover(ctx)
+	if moved && err == nil { // The catalogs have changed, and the checks that follow have no time to read them all again.
+		err = s.Rehearse(ctx)
+	}
+	return err
+}
+
 // Retire implements side.Lifecycle.
 func (s *Side) Retire(ctx context.Context, live bool) error {
 	release := func() error {

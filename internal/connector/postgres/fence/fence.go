@@ -26,7 +26,10 @@ func (s *Keeper) KeepFence(ctx context.Context) error {
 	}
 	defer s.closeStandbys(ctx, fence)
 	err = store.Once(ctx, s.Reclosed, s.State, "", func() error {
-		return errors.Join(s.State.Reclose(ctx), s.State.EnlistNamesakes(ctx, s.Planned()), s.State.Gate(ctx))
+		if err := errors.Join(s.State.Reclose(ctx), s.State.EnlistNamesakes(ctx, s.Planned())); err != nil {
+			return err
+		}
+		return s.gateClosed(ctx)
 	})
 	if state.Code(err) == state.LockNotAvailable { // the next call tries again
 		return nil

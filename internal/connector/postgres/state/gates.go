@@ -33,32 +33,37 @@ var gateFunctions string
 
 var gatesScript = "CREATE OR REPLACE FUNCTION _tidemark.gate_holders() RETURNS TABLE (oid oid) LANGUAGE sql STABLE AS $$" + gateHolders + "$$;" + gateFunctions
 
-type grantedTable struct {
+// GrantedTable is a table, and about how many grants it has.
+type GrantedTable struct {
 	OID    uint32
 	Grants int
 }
 
-func (s State) grantedTables(ctx context.Context, sql string, args ...any) ([]grantedTable, error) {
+func (s State) grantedTables(ctx context.Context, sql string, args ...any) ([]GrantedTable, error) {
 	rows, _ := s.Pool.Query(ctx, sql, args...)
-	tables, err := pgx.CollectRows(rows, pgx.RowToStructByPos[grantedTable])
+	tables, err := pgx.CollectRows(rows, pgx.RowToStructByPos[GrantedTable])
 	return tables, Translate(err)
 }
 
-// Gate moves the rights of a side that is live or stands by to gates, if they are too many for a pause and this user can make roles.
-func (s State) Gate(ctx context.Context) error {
-	tables, err := s.grantedTables(ctx, `
+// Gateable returns the tables whose rights should go to gates: none, unless they are too many for a pause and this user can make roles.
+func (s State) Gateable(ctx context.Context) ([]GrantedTable, error) {
+	return s.grantedTables(ctx, `
 		WITH due AS (SELECT g.* FROM _tidemark.current($1) AS m, _tidemark.gateable(m, ARRAY(SELECT member FROM _tidemark.members)) AS g)
 		SELECT * FROM due WHERE `+makesRoles+` AND (SELECT sum(grants + $2) >= $3 OR _tidemark.gates() <> '{}' FROM due) ORDER BY 1`,
 		s.Migration, tableWork, gatedWork)
-	if err != nil {
-		return err
-	}
+}
+
+// Gate moves them, on a side that is live or stands by.
+func (s State) Gate(ctx context.Context, tables []GrantedTable) error {
 	return s.inSteps(ctx, "gate", tables, func() bool { return true })
 }
 
 // Ungate undoes that on a side that is live or retired, for as long as it is wanted.
 func (s State) Ungate(ctx context.Context, wanted func() bool) error {
-	gates, err := collect[uint32](ctx, s, "SELECT unnest(_tidemark.gates())")
+	gates, err := collect[uint32](ctx, s, "SELECT oid FROM pg_catalog.pg_roles WHERE rolname::text ^@ 'tidemark_gate_' LIMIT 1")
+	if len(gates) > 0 { // They may be another database's.
+		gates, err = collect[uint32](ctx, s, "SELECT unnest(_tidemark.gates())")
+	}
 	if len(gates) == 0 || !wanted() {
 		return err
 	}
@@ -72,7 +77,7 @@ func (s State) Ungate(ctx context.Context, wanted func() bool) error {
 }
 
 // inSteps calls a function for a few of the tables at a time.
-func (s State) inSteps(ctx context.Context, function string, tables []grantedTable, wanted func() bool) (err error) {
+func (s State) inSteps(ctx context.Context, function string, tables []GrantedTable, wanted func() bool) (err error) {
 	for len(tables) > 0 && err == nil && wanted() {
 		var step []uint32
 		for work := 0; len(tables) > 0 && work < stepWork; tables = tables[1:] {
