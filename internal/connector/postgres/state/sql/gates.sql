@@ -33,10 +33,11 @@ CREATE OR REPLACE FUNCTION _tidemark.gated(gates oid[]) RETURNS oid[] LANGUAGE s
                    AND dbid = (SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database()))
 $$;
 
--- The tables whose rights are withheld, and are not had through gates either.
+-- The tables whose rights are withheld, and are not had through gates either. A gate that could not be shut has had its own withheld.
 CREATE OR REPLACE FUNCTION _tidemark.unopened() RETURNS oid[] LANGUAGE sql STABLE AS $$
     SELECT ARRAY(SELECT unnest(_tidemark.closed_tables()) EXCEPT (
         SELECT unnest(_tidemark.gated(_tidemark.gates()))
+        EXCEPT SELECT object::oid FROM _tidemark.grants WHERE grantee::oid IN (SELECT unnest(_tidemark.gates()))
         EXCEPT SELECT unnest(_tidemark.gated(ARRAY(SELECT unnest(_tidemark.gates()) EXCEPT SELECT gate FROM _tidemark.gate_members())))))
 $$;
 
