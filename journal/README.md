@@ -492,6 +492,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A change that was undone between two looks left wrong documents](undone-unseen.md)
 - [A check on each closed table stalled every commit, and outlived a rollback](a-check-on-each-closed-table.md)
 - [A clock that had been ahead left a shard refusing transfers](a-clock-that-was-ahead.md)
+- [Four leads that were seen once](four-leads-that-were-seen-once.md)
 - [A clock that stepped back stopped the search for silent damage](a-clock-that-stepped-back.md)
 - [A closed PostgreSQL that went back in time served beside the live side](a-restored-standby-is-open.md)
 - [A closing that was cut off left a transaction open on a restored source](a-closing-left-a-transaction-open.md)
