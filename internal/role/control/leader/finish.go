@@ -108,7 +108,9 @@ func (c *lastChecks) run(ctx context.Context, report *api.FinishReport) error {
 		unchecked("the sides cannot be opened", err)
 		return c.Foreign.RefuseFinish(ctx, c.Drift.Mismatches)
 	}
-	if err := c.Warden.InspectTarget(ctx, c.opened, c.Guard.AskTargetForLostRows); err != nil {
+	if err := c.Warden.InspectTarget(ctx, c.opened, c.Guard.AskTargetForLostRows); c.term.Latest().PlanRevision != c.state.PlanRevision {
+		return migration.ErrOvertaken // A revision has closed the sides that it asked.
+	} else if err != nil {
 		return migration.RefuseFinish(err.Error())
 	}
 	unseen := c.within(ctx, c.Schema.RefuseFinish)
