@@ -80,7 +80,7 @@ func TestSideWithVeryManyGrantsClosesWithinThePause(t *testing.T) {
 	f.ok(f.side.KeepFence(f.ctx))
 	user.do("INSERT INTO t1 VALUES (1)")
 	owner.do("ALTER TABLE t4 ADD CHECK (id > 0), ADD n int NOT NULL DEFAULT 1; CREATE UNIQUE INDEX ON t4 (n)") // The event triggers pass a live side's changes.
-	f.switchInPause(side.Frozen, side.Closed, side.Live) // a cutover that is given up
+	f.switchInPause(side.Frozen, side.Closed, side.Live)                                                       // a cutover that is given up
 	wantOpen(true)
 	f.ok(f.side.KeepFence(f.ctx))
 	f.want(publicRights, original)
