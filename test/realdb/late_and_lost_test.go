@@ -19,6 +19,7 @@ func lacking(want, text string) error {
 	return errors.New(text)
 }
 
+// Its sessions have tidemark.late_rules on, and its file accepts every default.
 func TestDriverMeetsTheRulesAndDefaultsThatTheSourceHasNow(t *testing.T) {
 	m := migrate(t, setup{schema: "CREATE TABLE acct (id int PRIMARY KEY, bal int, fee numeric(4,2), state text DEFAULT 'old')"})
 	m.cutover()

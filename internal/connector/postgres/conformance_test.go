@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/jackc/pgx/v5"
-
 	"github.com/tidemark/tidemark/internal/connector/postgres"
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/connector/postgres/value"
@@ -55,7 +53,7 @@ func conform(t *testing.T, newDatabase func(*testing.T) database) {
 }
 
 func (d database) run(ctx context.Context, user, sql string, args ...any) error {
-	conn, err := pgx.Connect(ctx, d.url(user)+"&timezone=UTC")
+	conn, err := pgtest.Dial(ctx, d.url(user)+"&timezone=UTC")
 	if err != nil {
 		return err
 	}

@@ -113,7 +113,7 @@ type session struct {
 
 func (f *fixture) session(user string) session {
 	f.Helper()
-	conn, err := pgx.Connect(f.ctx, f.url(user))
+	conn, err := pgtest.Dial(f.ctx, f.url(user))
 	f.ok(err)
 	f.Cleanup(func() { conn.Close(context.Background()) })
 	return session{f, conn}

@@ -178,6 +178,8 @@ type Table struct {
 	Takeovers []Takeover `json:"-"`
 	// Validations has a statement for each check among them that is NOT VALID, and has a form that a target can keep.
 	Validations []string `json:"-"`
+	// Proposed names the checks that an open transaction has yet to commit. Only a fresh description has them.
+	Proposed []string `json:"-"`
 	// Triggered has those of Insert, Update and Delete that fire one of the triggers among them.
 	Triggered []OpKind `json:"-"`
 	// References are its foreign keys. Only a fresh description has them.

@@ -18,6 +18,8 @@ type Indexer interface {
 	RestoreRules(ctx context.Context) error
 	// UndoLateWork puts right what a deposed leader has done to the indexes and validators, where the target could not refuse it.
 	UndoLateWork(ctx context.Context) error
+	// Enforce has a live target keep the named checks of a table's family from now on, and then looks whether all its rows do.
+	Enforce(ctx context.Context, t *record.Table, checks []string) (Verdict, error)
 	// Validated lists the collections whose checks or unique indexes need a validator, which outlasts the migration.
 	Validated() []string
 	// Fits reports whether a table's documents can stay where they are, and be held to its new unique indexes.

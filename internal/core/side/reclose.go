@@ -37,6 +37,11 @@ type TableFencer interface {
 	// ReaderGrants returns the statements without which Config.Readers lose some of the tables when Config.Migration finishes.
 	ReaderGrants(ctx context.Context) ([]string, error)
 
+	// Proposals lists those that are waiting. From then until each has ended, its tables are described with its checks.
+	Proposals(ctx context.Context) ([]Proposal, error)
+	// Answer lets one commit, or fails it.
+	Answer(ctx context.Context, p Proposal, verdict Verdict) error
+
 	// ConfirmRun has a live side serve again after a restart or a failover, which it cannot tell from the restore of a backup
 	// that was taken before a cutover. It calls live only if the side is waiting for that, and does nothing unless that reports true.
 	ConfirmRun(ctx context.Context, live func(context.Context) (bool, error)) error

@@ -1,7 +1,7 @@
 // Package catalog describes PostgreSQL tables from the system catalogs.
 //
 // Load takes a fixed number of queries however many tables it describes, and one for each distinct default that the server has to compute. It locks
-// only those with a rule or a condition that the server has to print. A Relation is never changed once it is returned.
+// only very wide ones, and partitions with a rule of their own. A Relation is never changed once it is returned.
 package catalog
 
 import (

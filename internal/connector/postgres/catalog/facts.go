@@ -33,6 +33,8 @@ var (
 	constraintsQuery string
 	//go:embed sql/domain_checks.sql
 	domainChecksQuery string
+	//go:embed sql/proposals.sql
+	proposalsQuery string
 )
 
 // facts is what the catalogs said at one moment.
@@ -70,6 +72,8 @@ type tableFacts struct {
 	policies    []policyFacts
 	constraints []constraintFacts
 	references  []referenceFacts
+	// proposed names those of its constraints that an open transaction has yet to commit.
+	proposed []string
 	// constants has the numbers of the columns whose default always gives one value.
 	constants []int16
 	keyless   keylessFacts
@@ -177,13 +181,15 @@ func readFacts(ctx context.Context, pool *pgxpool.Pool, names []string) (*facts,
 	f := &facts{types: map[uint32]typeFacts{}, collations: map[uint32]collationFacts{}, domainChecks: map[uint32][]domainCheckFacts{}}
 	options := pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}
 	return f, pgx.BeginTxFunc(ctx, pool, options, func(tx pgx.Tx) error {
-		var prepared bool
+		var prepared, proposes bool
 		err := tx.QueryRow(ctx, `
 			SELECT (SELECT current_schemas(true)::text[] FROM `+confine.OwnPath+`), current_user::text, current_setting('server_encoding'), current_setting('server_version_num')::int,
 				EXISTS (SELECT FROM pg_catalog.pg_largeobject_metadata), EXISTS (
 				SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-				WHERE n.nspname = '_tidemark' AND c.relname = 'unlogged_changes' AND has_table_privilege(c.oid, 'SELECT'))`,
-		).Scan(&f.searchPath, &f.user, &f.encoding, &f.version, &f.largeObjects, &prepared)
+				WHERE n.nspname = '_tidemark' AND c.relname = 'unlogged_changes' AND has_table_privilege(c.oid, 'SELECT')), EXISTS (
+				SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+				WHERE n.nspname = '_tidemark' AND c.relname = 'proposals' AND pg_has_role(c.relowner, 'USAGE'))`,
+		).Scan(&f.searchPath, &f.user, &f.encoding, &f.version, &f.largeObjects, &prepared, &proposes)
 		if err != nil {
 			return err
 		}
@@ -194,11 +200,11 @@ func readFacts(ctx context.Context, pool *pgxpool.Pool, names []string) (*facts,
 		if f.tables, err = pgx.CollectRows(rows, pgx.RowToAddrOfStructByPos[tableFacts]); err != nil {
 			return err
 		}
-		return f.readDetails(ctx, tx, prepared)
+		return f.readDetails(ctx, tx, prepared, proposes)
 	})
 }
 
-func (f *facts) readDetails(ctx context.Context, tx pgx.Tx, prepared bool) error {
+func (f *facts) readDetails(ctx context.Context, tx pgx.Tx, prepared, proposes bool) error {
 	byOID := map[uint32]*tableFacts{}
 	oids := []uint32{}
 	for _, t := range f.tables {
@@ -222,6 +228,9 @@ func (f *facts) readDetails(ctx context.Context, tx pgx.Tx, prepared bool) error
 	if prepared {
 		queue(batch, "SELECT root, change FROM _tidemark.unlogged_changes WHERE root = ANY ($1) ORDER BY 2", oids,
 			func(c changeFacts) { t := byOID[c.Table]; t.unlogged = append(t.unlogged, c) })
+	}
+	if proposes {
+		queue(batch, proposalsQuery, oids, func(c constraintFacts) { byOID[c.Table].propose(c) })
 	}
 	if err := tx.SendBatch(ctx, batch).Close(); err != nil {
 		return err

@@ -4,7 +4,6 @@ import (
 	_ "embed" // for the query
 	"slices"
 
-	"github.com/tidemark/tidemark/internal/connector/postgres/expression"
 	"github.com/tidemark/tidemark/internal/core/record"
 )
 
@@ -22,6 +21,7 @@ type searchedFacts struct {
 	Keys         []keyFacts
 	// Reads names the columns that its keys are made of.
 	Reads []string
+	Names printedNames
 }
 
 // Searched is an index that queries may use.
@@ -51,7 +51,7 @@ func (f *facts) addSearched(t *tableFacts, r *Relation) {
 			lists = s.columnLists(r)
 		}
 		for _, columns := range lists {
-			index := record.Index{Name: s.Name, Columns: columns, Where: f.widerCondition(t, r, s.Condition)}
+			index := record.Index{Name: s.Name, Columns: columns, Where: f.widerCondition(t, r, s)}
 			if same := slices.IndexFunc(table.Indexes, index.SameRule); same >= 0 { // as each partition's own is
 				index = table.Indexes[same]
 			} else {
@@ -84,9 +84,9 @@ func searchedByValue(c record.Column) bool {
 	return c.Type != record.JSON && c.Type != record.JSONB && (!c.HasLiterals() || c.Labels != nil)
 }
 
-// widerCondition returns those parts of a condition that every row must meet, and that compare a column with constants. It is nil if there are none.
-func (f *facts) widerCondition(t *tableFacts, r *Relation, text string) record.Condition {
-	parts, _ := expression.Parse(text) // One that cannot be read has no such part.
+// widerCondition returns those parts of its condition that every row must meet, and that compare a column with constants. It is nil if there are none.
+func (f *facts) widerCondition(t *tableFacts, r *Relation, s searchedFacts) record.Condition {
+	parts, _ := s.Names.parse(s.Condition) // One that cannot be read has no such part.
 	var tests []record.Test
 	for ; len(parts) > 0; parts = parts[1:] {
 		if parts[0].Form == "AND" {

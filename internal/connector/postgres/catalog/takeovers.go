@@ -25,6 +25,12 @@ var triggerEvents = []struct {
 	op  record.OpKind
 }{{1 << 2, record.Insert}, {1 << 3, record.Delete}, {1 << 4, record.Update}}
 
+// propose adds a check that is yet to be committed. It takes the place of one that it validates.
+func (t *tableFacts) propose(c constraintFacts) {
+	t.constraints = slices.DeleteFunc(t.constraints, func(was constraintFacts) bool { return was.Kind == c.Kind && was.Name == c.Name && was.NotValid })
+	t.constraints, t.proposed = append(t.constraints, c), append(t.proposed, c.Name)
+}
+
 type domainCheckFacts struct {
 	Type             uint32
 	Name, Expression string
@@ -34,6 +40,7 @@ type domainCheckFacts struct {
 // addConstraints gives a table the valid checks that have a record.Expr, in the order in which the server tests them. It lists the rest, and its other constraints, as takeovers.
 func (f *facts) addConstraints(t *tableFacts, r *Relation) {
 	table := r.Table
+	table.Proposed = t.proposed
 	reader := func(numbers map[string]int) *checkReader {
 		return &checkReader{ruleReader: ruleReader{facts: f, table: t, relation: r}, numbers: numbers}
 	}

@@ -25,6 +25,25 @@ type uniqueFacts struct {
 	Keys                    []keyFacts
 	// Reads names every column that it depends on.
 	Reads []string
+	Names printedNames
+}
+
+// printedNames has each column's name by the one that it is printed with. It is nil if those are the same.
+type printedNames map[string]string
+
+// parse reads expressions, and gives their columns their own names.
+func (names printedNames) parse(text string) ([]expression.Node, error) {
+	var rename func(nodes []expression.Node)
+	rename = func(nodes []expression.Node) {
+		for i, n := range nodes {
+			if rename(n.Operands); n.Form == expression.Column && names != nil {
+				nodes[i].Text = names[n.Text]
+			}
+		}
+	}
+	nodes, err := expression.Parse(text)
+	rename(nodes)
+	return nodes, err
 }
 
 type keyFacts struct {
@@ -103,11 +122,11 @@ func (r *ruleReader) indexes(u uniqueFacts) ([]record.Index, error) {
 	case u.Deferrable:
 		return nil, errors.New("it is deferrable, and a collection's index is checked at each write")
 	}
-	expressions, err := expression.Parse(u.Expressions)
+	expressions, err := u.Names.parse(u.Expressions)
 	if err != nil {
 		return nil, errExpression
 	}
-	conditions, err := expression.Parse(u.Conditions)
+	conditions, err := u.Names.parse(u.Conditions)
 	if err != nil {
 		return nil, errCondition
 	}

@@ -47,3 +47,13 @@ func (s *Keeper) ConfirmRun(ctx context.Context, live func(context.Context) (boo
 func (s *Keeper) ReaderGrants(ctx context.Context) ([]string, error) {
 	return s.State.ReaderGrants(ctx)
 }
+
+// Proposals implements side.TableFencer.
+func (s *Keeper) Proposals(ctx context.Context) ([]side.Proposal, error) {
+	return s.State.Proposals(ctx)
+}
+
+// Answer implements side.TableFencer.
+func (s *Keeper) Answer(ctx context.Context, p side.Proposal, verdict side.Verdict) error {
+	return s.State.Answer(ctx, p, verdict)
+}

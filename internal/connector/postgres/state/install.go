@@ -93,7 +93,7 @@ func defineScript() string {
 		RETURNS TABLE (object oid, attnum int2, grantee oid, grantable boolean, privileges text[], passed_on_by oid, owner oid)
 		LANGUAGE sql STABLE AS $$` + fencedGrantsQuery + `$$;` +
 		tablesScript + clientsScript + accessScript + grantsScript + loansScript + gatesScript + grantsUpgradeScript + guardsScript + runsScript + sequencesScript + fenceScript +
-		lifecycleScript + restoredScript + rulesScript + keeperScript + historyScript + spoolScript + dumpsScript
+		lifecycleScript + restoredScript + rulesScript + keeperScript + lateRulesScript + historyScript + spoolScript + dumpsScript
 }
 
 // Installed reports whether any migration has its state in the database.

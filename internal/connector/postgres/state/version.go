@@ -18,7 +18,8 @@ var VersionedCatalogs = []string{
 var versionQuery = `
 	SELECT concat_ws(' ', count(*), sum(xmin::text::int8), current_setting('synchronous_standby_names'), (SELECT sum(hashtext(r::text)) FROM pg_roles r),
 	                 ARRAY(SELECT subname FROM pg_subscription WHERE subenabled ORDER BY 1), EXISTS (SELECT FROM pg_catalog.pg_largeobject_metadata)),
-	       EXISTS (SELECT FROM pg_class WHERE relname = 'partitions' AND relnamespace = to_regnamespace('_tidemark') AND has_table_privilege(oid, 'SELECT'))
+	       EXISTS (SELECT FROM pg_class WHERE relname = 'partitions' AND relnamespace = to_regnamespace('_tidemark') AND has_table_privilege(oid, 'SELECT')),
+	       EXISTS (SELECT FROM pg_class WHERE relname = 'proposals' AND relnamespace = to_regnamespace('_tidemark') AND pg_has_role(relowner, 'USAGE'))
 	FROM (` + versionedRows() + `) AS catalogs`
 
 // versionedRows leaves out what a freeze or a seal changes, so that the tables need not be described again in a switch's pause.
@@ -38,9 +39,14 @@ func versionedRows() string {
 
 // CatalogVersion returns a text that changes whenever a table's description or anyone's rights may have. It needs no state to be installed.
 func (s State) CatalogVersion(ctx context.Context) (version string, err error) {
-	var installed bool
-	if err = s.Pool.QueryRow(ctx, versionQuery).Scan(&version, &installed); installed {
+	var installed, proposes bool
+	if err = s.Pool.QueryRow(ctx, versionQuery).Scan(&version, &installed, &proposes); installed {
 		err = s.Pool.QueryRow(ctx, "SELECT concat_ws(' ', $1::text, count(*), sum(xmin::text::int8)) FROM _tidemark.partitions", version).Scan(&version)
+	}
+	if err == nil && proposes {
+		err = s.Pool.QueryRow(ctx, `
+			SELECT concat_ws(' ', $1::text, sum(xmin::text::int8)) FROM _tidemark.proposals
+			WHERE xact IN (SELECT pg_snapshot_xip(pg_current_snapshot()))`, version).Scan(&version)
 	}
 	return version, err
 }

@@ -110,6 +110,12 @@ func (directSource) Bans(context.Context) (side.Bans, error) { return nil, nil }
 // ReaderGrants has none either.
 func (directSource) ReaderGrants(context.Context) ([]string, error) { return nil, nil }
 
+// Proposals lists none, since no transaction outlasts its call.
+func (directSource) Proposals(context.Context) ([]side.Proposal, error) { return nil, nil }
+
+// Answer has none to answer.
+func (directSource) Answer(context.Context, side.Proposal, side.Verdict) error { return nil }
+
 // ConfirmRun does nothing, since the store never waits to be confirmed.
 func (directSource) ConfirmRun(context.Context, func(context.Context) (bool, error)) error {
 	return nil

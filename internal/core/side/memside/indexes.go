@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 // BuildIndexes implements side.Indexer. Every write looks for collisions by the table's description, so nothing is stored.
@@ -16,6 +17,11 @@ func (c *conn) RestoreRules(context.Context) error { return nil }
 
 // UndoLateWork implements side.Indexer.
 func (c *conn) UndoLateWork(context.Context) error { return nil }
+
+// Enforce implements side.Indexer. The store has no validators.
+func (c *conn) Enforce(context.Context, *record.Table, []string) (side.Verdict, error) {
+	return side.Unkept, nil
+}
 
 // Validated implements side.Indexer.
 func (c *conn) Validated() []string { return nil }

@@ -55,6 +55,8 @@ func (f *Follower) RefuseFinish(ctx context.Context) error {
 	}
 	if len(reasons) > 0 {
 		return &api.Refusal{Message: "cannot finish while a table has not moved", Reasons: reasons}
+	} else if proposed := s.proposed(); len(proposed) > 0 {
+		return &api.Refusal{Message: "cannot finish while a table is being altered", Reasons: proposed}
 	} else if unkept := s.unkept(now); len(unkept) > 0 {
 		return refuseOverRules(append(migration.Unindexed(now.State), unkept...))
 	}

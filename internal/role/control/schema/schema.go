@@ -47,6 +47,7 @@ func New(term *duty.Term, keeper *drift.Keeper, sides *warden.Warden, pace drift
 func (f *Follower) Start(ctx context.Context) {
 	f.term.Loop(ctx,
 		duty.Chore{What: "check the schema", Every: schemaInterval, Do: f.Inspect},
+		duty.Chore{What: "have the target keep the checks that wait to commit", Every: proposalInterval, Quiet: true, Do: f.hearProposals},
 		duty.Chore{What: "check the target's indexes and validators", Every: schemaInterval, Do: f.undoLateWork},
 		duty.Chore{What: "complete an earlier release's leaves", Every: schemaInterval, Do: f.completeLeaves},
 		duty.Chore{What: "close the collections of tables that have left", Every: schemaInterval, Do: f.yieldAgain},

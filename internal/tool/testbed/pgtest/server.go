@@ -185,13 +185,23 @@ func (s *Server) Exec(ctx context.Context, user, sql string) error {
 }
 
 func (s *Server) execIn(ctx context.Context, user, database, sql string) error {
-	conn, err := pgx.Connect(ctx, s.DatabaseURL(user, database))
+	conn, err := Dial(ctx, s.DatabaseURL(user, database))
 	if err != nil {
 		return err
 	}
 	defer conn.Close(ctx)
 	_, err = conn.Exec(ctx, sql)
 	return err
+}
+
+// Dial opens a session that may give a closed table any rule. A test of what holds such DDL back turns that off.
+func Dial(ctx context.Context, url string) (*pgx.Conn, error) {
+	config, err := pgx.ParseConfig(url)
+	if err != nil {
+		return nil, err
+	}
+	config.RuntimeParams["tidemark.late_rules"] = "on"
+	return pgx.ConnectConfig(ctx, config)
 }
 
 // LaunchStandby makes and starts a hot standby that follows s through a

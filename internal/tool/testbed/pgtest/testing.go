@@ -69,7 +69,7 @@ func (s *Server) MustExec(t testing.TB, user, sql string) {
 // Connect opens a connection to Database that lasts as long as the test.
 func (s *Server) Connect(t testing.TB, user string) *pgx.Conn {
 	t.Helper()
-	conn, err := pgx.Connect(t.Context(), s.URL(user))
+	conn, err := Dial(t.Context(), s.URL(user))
 	if err != nil {
 		t.Fatal(err)
 	}

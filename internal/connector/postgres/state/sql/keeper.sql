@@ -191,6 +191,8 @@ BEGIN
         FROM (VALUES
             ('altering', 'ddl_command_start', ARRAY['ALTER TABLE', 'CREATE INDEX'], 'keep_alterable'),
             ('altered', 'ddl_command_end', ARRAY['ALTER TABLE', 'CREATE INDEX'], 'keep_alterable'), -- its name has it fire first
+            ('ruling', 'ddl_command_start', ARRAY['ALTER TABLE', 'CREATE INDEX', 'ALTER DOMAIN'], 'keep_rules'),
+            ('ruled', 'ddl_command_end', ARRAY['ALTER TABLE', 'CREATE INDEX', 'ALTER DOMAIN'], 'keep_rules'),
             ('enabled', 'ddl_command_end', ARRAY['ALTER TABLE'], 'keep_guards'),
             ('kept', 'sql_drop', ARRAY['DROP TRIGGER', 'ALTER TABLE'], 'keep_guards'),
             ('granting', 'ddl_command_start', ARRAY['GRANT', 'REVOKE'], 'keep_grants'),
