@@ -266,6 +266,8 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A new shard passed for a removed one of its name](a-shard-with-a-former-name.md)
 - [A change of a live collection held up its calls](a-change-queued-behind-a-late-transaction.md)
 - [A new rule or default does not reach a driver at once](a-change-reaches-a-driver-late.md)
+- [DDL waits until the live side keeps its checks](ddl-waits-for-the-live-side.md)
+- [A dropped column took away the rollback](a-dropped-column-took-the-rollback.md)
 - [A check on `tableoid` stopped every reading of the catalog](a-check-on-a-system-column.md)
 - [A copy ended between two looks at the schema](a-copy-ended-between-two-looks.md)
 - [A default of `w: 2` passed for a majority](a-counted-concern-passed-for-a-majority.md)

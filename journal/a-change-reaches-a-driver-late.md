@@ -1,6 +1,6 @@
 # A new rule or default does not reach a driver at once
 
-This bug is open. **Found by** the review of the manual's limits (a model).
+Such DDL [now waits or fails](ddl-waits-for-the-live-side.md). What follows still holds for `$inc`, and for a session that sets `tidemark.late_rules`. **Found by** the review of the manual's limits (a model).
 
 | While MongoDB is live | Why it stays |
 |---|---|
