@@ -54,14 +54,34 @@ The file got no way to tie a sequence to a column: `OWNED BY` or a default does 
   That leaves a gap and no duplicate.
 - It also moved when `repair` or `recopy` had to write such a row to PostgreSQL again. To take no marks from those writes would give out used numbers, since after a lost log only they bring the new rows.
   So just after a cutover one index read for each table records the highest 100,000 keys that are ahead of its sequence, and a repair marks none of those (`TestRepairOfAnImportedRowMovesNoSequence`). That covers a rising integer that leads the key.
-  Any other column is read once after the cutover, page by page, for a quarter of a second in each rehearsal. If PostgreSQL loses a row before its turn has come, a repair can still leave a gap (`TestRowThatIsLostBeforeItsTableIsReadMovesNoSequence`).
+  Any other column is read once after the cutover, page by page, for a quarter of a second in each rehearsal. If PostgreSQL loses a row before its turn has come, the record lacks it, and [the operator is asked](#a-number-that-only-a-repair-has-brought).
   To have the repair wait for the read would not help, since the row has gone by then. We thought that a repair may write a new row before replay does. It cannot, since it waits until its lane has passed its read.
   So repairs that mark nothing were tried. That ended the gap, and gave a number twice: a collection that is renamed into a table's place brings rows that no entry of the log has (`TestNumbersThatOnlyARepairWritesAreNotGivenAgain`). By reading, so does a document that at first fits no row.
   To mark only after such events would need a complete list of them, and one that is missed costs a duplicate, where today's rule costs a gap.
   To read the columns before the cutover would put a scan of every such table on the live source, and still miss a row that is imported after its page was read.
-  To note the numbers in the copy and in replay would close that too, and was not built. Each worker would have to read the sequences as it goes, and write users' numbers to the live source.
 - A number that only a lost part of the target's log had, and whose row is gone, is known only to the application. A collection's record ids were tried as evidence. They count the inserts, but were the same after a lost insert of 2 as after one of 900, so skipping that many would be a guess.
   So a recopy that meets a lost log needs `--highest` for each sequence (`TestNumberThatOnlyALostLogHadIsNotGivenAgain`). To ask at the rollback would hold that up when it is most wanted.
   The rows that remain are still counted, so a number that is too low gives none of theirs again. All from the sequence to the given number is marked, or the stretch between would pass for the widest gap.
 
 **A seal that ran out of time.** The first version found each table's heir by searching all of `pg_class` for its name, once for every numbered column. With 131 tables on PostgreSQL 15 the rollback was given up in three runs of three (`TestExtremesOfEveryTypeComeBackExactly/15`). It now looks the heir up by its OID, and compares the name.
+
+## A number that only a repair has brought
+
+No record on PostgreSQL can be complete. A backup from before a row was imported lacks both the row and any note of it.
+
+| Design | Outcome |
+|---|---|
+| The copy and replay note each column's numbers | Not built. It looks at every row of the hot path and reads the sequences as it goes. The notes would have to commit with the cursors on the target, or a crash or a restore loses them |
+| The search before the cutover, and replay after it | Not built. It has the same cost in replay, and a scan of the live source |
+| The guard refuses an administrator's delete until the table is read | Not built. A restore and a dropped partition pass no guard |
+| **Ask when the answer matters** | Built. It needs no list of the ways in which either side can lose or gain a row |
+
+Repairs have marks of their own, which count their numbers. Each rehearsal compares that count with the steps by which those marks take a sequence beyond all others.
+If every step is a row's number, it does not matter who gave it, since the sequence must not give it again. Otherwise the rollback is refused until `confirm_numbers` has the last number that was given out. It can take away only a repair's marks.
+We had thought that asking would hold up a rollback when it is most wanted. But `status` shows it within seconds of the repair, one statement ends it, and a rollback without the target does not ask.
+A table that joins is left out, since that is a healthy migration and all its rows are counted anyway. The search stays, because it spares the question in the common case.
+
+A batch was taken for a repair if it moved no cursor. That missed the repairs which lanes commit together with their log's writes when they meet, so a change now says it itself.
+The count can be too high if repairs write one number twice, which could hide as many free numbers.
+
+Test: `TestRowThatIsLostBeforeItsTableIsReadMovesNoSequence`. Its sequence went from 1 to 1,000,000 before.
