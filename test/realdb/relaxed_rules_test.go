@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
-	"go.mongodb.org/mongo-driver/v2/mongo"
-	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
@@ -66,13 +64,13 @@ func TestRulesAreRelaxedWhileATableIsFilledIn(t *testing.T) {
 func TestRulesAreRelaxedWhileAnotherTablesBuildKeepsFailing(t *testing.T) {
 	m := migrate(t, setup{schema: relaxedSchema})
 	m.cutover()
-	inTheWay := mongo.IndexModel{Keys: bson.M{"other": 1}, Options: options.Index().SetName("by_tag")}
-	m.did(m.admin.Collection("accounts").Indexes().CreateOne(t.Context(), inTheWay))
+	m.makeIndex("accounts", "by_tag", "other")
+	m.makeIndex("accounts", "by_tag.v2", "another") // which is the name that the planned one then gets
 	m.sql("CREATE INDEX by_tag ON accounts (tag); CREATE INDEX ON users (mail, seat); ALTER TABLE users DROP CONSTRAINT users_badge_key")
 	m.awaitInserts("the dropped rule to go", "users", bson.M{"_id": 2, "login": "b", "mail": "b", "badge": 1})
 	clitest.Eventually(t, "the next table's index", func() bool { return slices.Contains(m.indexKeys("users"), "mail seat") })
 	clitest.Eventually(t, "the failure to show", func() bool { return strings.Contains(m.cli.Must("status"), "another index of that name") })
-	m.ok(m.admin.Collection("accounts").Indexes().DropOne(t.Context(), "by_tag"))
+	m.ok(m.admin.Collection("accounts").Indexes().DropOne(t.Context(), "by_tag.v2"))
 	clitest.Eventually(t, "the build to succeed", func() bool { return slices.Contains(m.indexKeys("accounts"), "tag") })
 	m.rollback()
 	m.wantRows("SELECT count(*) FROM users", "(2)")

@@ -35,8 +35,13 @@ func (s *Shaper) DropIndexes(ctx context.Context, was, now *record.Table) error 
 				!slices.ContainsFunc(kept, func(rule mapping.Index) bool { return rule.Unique && BuiltIndex{Key: keyOf(index)}.precedes(rule) })
 		})
 	}
+	namesakes, err := s.namesakes(ctx, c, kept)
+	if err != nil {
+		return err
+	}
 	return s.changeRoster(ctx, c, func(r *roster, st *store.State) {
 		r.enter(had)
+		r.enterBuilt(namesakes, true) // No plan has asked for one that is not listed by now.
 		r.giveUp(kept, func(l listing) bool { return st.Step != side.Standby && !ofDroppedColumn(l) })
 		r.giveUp(stood, func(l listing) bool { return st.Step != side.Standby || !l.Unique })
 	})

@@ -31,9 +31,11 @@ func (s *Shaper) carryIndexes(ctx context.Context, c *store.Collection, oldKey b
 		if err := bson.Unmarshal(spec, &b); err != nil {
 			return err
 		}
-		if b.Name == "_id_" || uniqueName.MatchString(b.Name) || fmt.Sprint(b.Key) == fmt.Sprint(oldKey) ||
-			slices.ContainsFunc(r.Indexes, func(l listing) bool { return l.names(b.Name) }) ||
-			slices.ContainsFunc(planned, func(index mapping.Index) bool { return standsFor(b.Name, index) }) {
+		ours := slices.ContainsFunc(planned, func(index mapping.Index) bool { return standsFor(b.Name, index) })
+		if at := slices.IndexFunc(r.Indexes, func(l listing) bool { return l.names(b.Name) }); at >= 0 {
+			ours = !r.Indexes[at].Foreign
+		}
+		if ours || b.Name == "_id_" || uniqueName.MatchString(b.Name) || fmt.Sprint(b.Key) == fmt.Sprint(oldKey) {
 			continue
 		}
 		_, err := store.Durably(ctx, s.DB, store.Doc("createIndexes", to, "indexes", bson.A{spec}, "commitQuorum", "majority"))

@@ -31,6 +31,8 @@ type listing struct {
 	// Form is a digest of its key and options.
 	Form    string
 	GivenUp bool `bson:"givenUp"`
+	// Foreign says that the operator had made an index of this name first. It is never given up.
+	Foreign bool `bson:"foreign,omitempty"`
 }
 
 func formOf(index mapping.Index) string {
@@ -63,7 +65,7 @@ func (r *roster) enter(indexes []mapping.Index) []mapping.Index {
 // giveUp gives up the names of all but the wanted indexes, and those that must stay for now.
 func (r *roster) giveUp(wanted []mapping.Index, stays func(listing) bool) {
 	for i, l := range r.Indexes {
-		r.Indexes[i].GivenUp = l.GivenUp || !slices.ContainsFunc(wanted, l.is) && !stays(l)
+		r.Indexes[i].GivenUp = l.GivenUp || !l.Foreign && !slices.ContainsFunc(wanted, l.is) && !stays(l)
 	}
 }
 
@@ -106,23 +108,30 @@ func (s *Shaper) changeRoster(ctx context.Context, c *store.Collection, change f
 
 // EnterNamesakes lists the indexes that a restore has brought back under a planned name, on other fields. The next makeWay gives them up again.
 func (s *Shaper) EnterNamesakes(ctx context.Context, c *store.Collection) error {
+	namesakes, err := s.namesakes(ctx, c, IndexPlan(c).Indexes)
+	if err != nil || len(namesakes) == 0 {
+		return err
+	}
+	return s.changeRoster(ctx, c, func(r *roster, _ *store.State) { r.enterBuilt(namesakes, false) })
+}
+
+// namesakes returns the built indexes that have the name of a planned plain one, and other fields.
+func (s *Shaper) namesakes(ctx context.Context, c *store.Collection, planned []mapping.Index) (BuiltIndexes, error) {
 	built, err := s.BuiltIndexes(ctx, c)
-	planned := IndexPlan(c).Indexes
-	built = slices.DeleteFunc(built, func(b BuiltIndex) bool {
+	return slices.DeleteFunc(built, func(b BuiltIndex) bool {
 		return !slices.ContainsFunc(planned, func(index mapping.Index) bool {
 			return !index.Unique && index.Name == b.Name && !slices.EqualFunc(keyOf(index), b.Key, func(want, has bson.E) bool { return want.Key == has.Key })
 		})
-	})
-	if err != nil || len(built) == 0 {
-		return err
-	}
-	return s.changeRoster(ctx, c, func(r *roster, _ *store.State) {
-		for _, b := range built {
-			if !slices.ContainsFunc(r.Indexes, func(l listing) bool { return l.names(b.Name) }) {
-				r.Indexes = append(r.Indexes, listing{Name: b.Name})
-			}
+	}), err
+}
+
+// enterBuilt lists those that it has no entry for, so that no planned index gets their names.
+func (r *roster) enterBuilt(built BuiltIndexes, foreign bool) {
+	for _, b := range built {
+		if !slices.ContainsFunc(r.Indexes, func(l listing) bool { return l.names(b.Name) }) {
+			r.Indexes = append(r.Indexes, listing{Name: b.Name, Foreign: foreign})
 		}
-	})
+	}
 }
 
 // DropGivenUp drops whatever a late build has made under a name that is given up.
