@@ -19,6 +19,7 @@ const items = `
 	CREATE INDEX by_order ON item (order_id) WHERE deleted_at IS NULL;
 	CREATE INDEX by_batch ON item (batch) WHERE state IN ('paid', 'sent') AND NOT open AND mail IS NOT NULL;
 	CREATE INDEX by_seller ON item (seller, lower(mail)) WHERE length(state) > 1;
+	CREATE INDEX gone ON item (id) WHERE deleted_at IS NOT NULL;
 	CREATE INDEX by_shelf ON item USING brin (shelf);
 	CREATE INDEX by_tag ON item USING gin (tags);
 	CREATE INDEX by_mail ON item (lower(mail));
@@ -59,6 +60,7 @@ func TestApplicationsQueriesFindAnIndexOrBlockTheFirstCutover(t *testing.T) {
 	m.wantIndexed("by_order", bson.M{"order_id": bson.M{"$in": bson.A{"o7", "none"}}, "deleted_at": bson.M{"$eq": nil}})
 	m.wantIndexed("by_batch", bson.M{"batch": 7, "state": "paid", "open": false, "mail": bson.M{"$ne": nil}})
 	m.wantIndexed("by_seller", bson.M{"seller": 7})
+	m.wantIndexed("gone", bson.M{"deleted_at": bson.M{"$ne": nil}})
 	m.wantIndexed("by_shelf", bson.M{"shelf": 7})
 	m.wantIndexed("by_tag", bson.M{"tags": "t7"})
 	m.wantIndexed("item.declared1", bson.M{"meta.ref": 7})
@@ -88,6 +90,7 @@ func TestMigrationOfTheLastReleaseGetsItsIndexesAndRollsBackWithoutThem(t *testi
 	m.startFromInit()
 	m.cutover()
 	m.makeIndex("item", "by_batch", "batch") // as that release advised
+	m.makeIndex("item", "by_seller", "mail")
 	m.holdBuilds("alwaysOn")
 	m.restartAs(clitest.Binary)
 	clitest.Eventually(m, "a build to begin on the live target", func() bool { return m.hasIndex("item", "order_id") })
@@ -98,6 +101,8 @@ func TestMigrationOfTheLastReleaseGetsItsIndexesAndRollsBackWithoutThem(t *testi
 	m.cutover()
 	m.wantIndexed("by_order", bson.M{"order_id": "o7", "deleted_at": nil})
 	m.wantIndexed("by_tag", bson.M{"tags": "t7"})
+	m.wantIndexed("by_seller.v2", bson.M{"seller": 7})
+	m.wantIndexed("by_seller", bson.M{"mail": "m7"})
 }
 
 func (m *migration) makeIndex(collection, name, field string) {
@@ -122,8 +127,9 @@ func TestNewCopyKeepsTheOperatorsIndexAndTheShardingUntilItIsAsked(t *testing.T)
 	m := migrate(t, setup{mongo: mongotest.Options{Shards: 1}, schema: acct + "UPDATE acct SET bal = id"})
 	m.cutover()
 	m.makeIndex("acct", "mine", "note")
+	m.makeIndex("acct", "theirs", "other")
 	m.rollback()
-	m.sql("CREATE UNIQUE INDEX once ON acct (bal) WHERE bal > 0")
+	m.sql("CREATE UNIQUE INDEX once ON acct (bal) WHERE bal > 0; CREATE INDEX theirs ON acct (bal, note)")
 	const wayOn = "tidemark recopy --unshard acct"
 	m.awaitBlocker(wayOn)
 	m.cli.Refused("once", "cutover")
@@ -142,7 +148,7 @@ func TestNewCopyKeepsTheOperatorsIndexAndTheShardingUntilItIsAsked(t *testing.T)
 	m.cutover()
 	m.wantSharded("acct", false)
 	m.wantDuplicate("acct", bson.M{"_id": -1, "bal": 7})
-	if !m.hasIndex("acct", "note") {
+	if !m.hasIndex("acct", "note") || !m.hasIndex("acct", "other") || !m.hasIndex("acct", "bal note") {
 		t.Errorf("the collection has only the indexes %q", m.indexKeys("acct"))
 	}
 }

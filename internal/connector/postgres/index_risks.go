@@ -5,35 +5,37 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/jackc/pgx/v5"
-
+	"github.com/tidemark/tidemark/internal/base/fanout"
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// indexScans counts the searches of each of the indexes $1, with those of its partitions.
-const indexScans = `
+// usedIndexes lists those of the indexes $1 of which the server has counted a search, in any partition.
+const usedIndexes = `
 	WITH RECURSIVE tree (root, member) AS (
 		SELECT root, root FROM unnest($1::oid[]) AS root
 		UNION ALL
 		SELECT tree.root, i.inhrelid FROM tree JOIN pg_catalog.pg_inherits i ON i.inhparent = tree.member)
-	SELECT root, sum(pg_catalog.pg_stat_get_numscans(member))::int8 FROM tree GROUP BY root`
+	SELECT ARRAY(SELECT DISTINCT root FROM tree WHERE pg_catalog.pg_stat_get_numscans(member) > 0)`
 
 // unserved is an index for which the target gets none.
 type unserved struct {
 	catalog.Searched
 	table string
-	scans int64
+	used  bool
 }
 
 func (u unserved) text() string {
-	why := "is on an excluded column, or past MongoDB's limits"
-	if u.As == "" && u.Method != "btree" && u.Method != "hash" {
+	why := "starts with an expression"
+	switch {
+	case u.As != "":
+		why = "is on an excluded column, or past MongoDB's limits"
+	case u.OfKey:
+		why = "picks rows by a condition that MongoDB cannot index"
+	case u.Method != "btree" && u.Method != "hash":
 		why = "is of the type " + u.Method
-	} else if u.As == "" {
-		why = "starts with an expression"
 	}
 	return fmt.Sprintf("the index %s on %s %s, so the target will not have it", u.Name, u.table, why)
 }
@@ -64,21 +66,30 @@ func (s *Side) unservedIndexes(ctx context.Context) (found []unserved, _ error) 
 	if err != nil || found == nil {
 		return nil, err
 	}
-	var oid uint32
-	var scans int64
-	rows, _ := s.Pools.Control.Query(ctx, indexScans, oids)
-	_, err = pgx.ForEachRow(rows, []any{&oid, &scans}, func() error {
-		found[slices.Index(oids, oid)].scans = scans
-		return nil
-	})
+	used, err := s.usedAmong(ctx, oids)
+	for i := range found {
+		found[i].used = slices.Contains(used, found[i].OID)
+	}
 	return found, err
+}
+
+// usedAmong asks the primary, and each standby that keeps up, since every server counts only its own searches.
+func (s *Side) usedAmong(ctx context.Context, indexes []uint32) (used []uint32, err error) {
+	if err := s.Pools.Control.QueryRow(ctx, usedIndexes, indexes).Scan(&used); err != nil {
+		return nil, err
+	}
+	standbys := s.Pools.Standbys.Fit(ctx)
+	answers := make([][]uint32, len(standbys))
+	// One that fails holds up no cutover.
+	fanout.All(len(standbys), fanout.NoLimit, func(i int) error { return standbys[i].Ask(ctx, usedIndexes, indexes, &answers[i]) })
+	return append(used, slices.Concat(answers...)...), nil
 }
 
 // indexRisks finds the indexes that queries use, and for which the target gets none.
 func (s *Side) indexRisks(ctx context.Context) (risks []side.Problem, _ error) {
 	found, err := s.unservedIndexes(ctx)
 	for _, u := range found {
-		if u.scans > 0 {
+		if u.used {
 			risks = append(risks, side.Problem{
 				Table: u.table, Lost: u.Name, Warning: true, OfQueries: true,
 				Text: u.text() + ", and PostgreSQL's statistics show it in use: its queries would read the whole collection",
@@ -93,7 +104,7 @@ func (s *Side) indexRisks(ctx context.Context) (risks []side.Problem, _ error) {
 func (s *Side) indexWarnings(ctx context.Context) (warnings []side.Problem, _ error) {
 	found, err := s.unservedIndexes(ctx)
 	for _, u := range found {
-		if u.scans == 0 && !u.IsRule {
+		if !u.used && !u.IsRule {
 			warnings = append(warnings, side.Problem{Table: u.table, Text: u.text(), Fix: fmt.Sprintf("if queries need it, declare one under mapping.%s.indexes", u.table), Warning: true})
 		}
 	}

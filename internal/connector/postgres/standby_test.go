@@ -3,6 +3,7 @@ package postgres_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -34,6 +35,23 @@ func TestScansUseAStandbyOnlyWhileItKeepsUp(t *testing.T) {
 	standby.await("pg_get_wal_replay_pause_state() = 'paused'")
 	f.exec("DELETE FROM acct WHERE id = 2")
 	f.require(len(f.scan("acct")) == 998, "the scan read a stale standby")
+}
+
+func TestIndexThatOnlyAStandbySearchesIsInUse(t *testing.T) {
+	t.Parallel()
+	f := unprepared(t, ownDatabase(t), acct+"CREATE INDEX by_note ON acct (id) WHERE length(note) > 9")
+	f.table("acct").Collection = "acct"
+	standby := f.on(f.server.NewStandby(t, "standby"))
+	f.config.URL += fmt.Sprint("&tidemark_standbys=127.0.0.1:", standby.server.Port)
+	atRisk := func() bool {
+		risks, err := f.open().Risks(f.ctx)
+		f.ok(err)
+		return slices.ContainsFunc(risks, func(p side.Problem) bool { return strings.Contains(p.Text, "by_note on acct picks rows") })
+	}
+	f.require(!atRisk(), "an index that nothing has searched is a risk")
+	standby.admin("SET LOCAL enable_seqscan = off; SELECT FROM acct WHERE length(note) > 9; SELECT pg_stat_force_next_flush()")
+	standby.await("SELECT idx_scan > 0 FROM pg_stat_user_indexes WHERE indexrelname = 'by_note'")
+	f.require(atRisk(), "the standby's search does not count")
 }
 
 func (f *fixture) tryToCopy() error {

@@ -53,9 +53,12 @@ func TestFilterOfAPlainIndexHasOnlyWhatAQuerySpellsAlike(t *testing.T) {
 		{Name: "stated", Columns: []int{2}, Where: record.Condition{{notNull}}},
 		{Name: "carded", Columns: []int{3, 6}},
 		{Name: "by_card", Columns: []int{6}},
+		{Name: "queue", Columns: []int{0}, Where: record.Condition{{isNull}}},
+		{Name: "by_key", Columns: []int{0}},
 	}
 	mapped, got := plannedIndexes(t, declaring(), table)
-	if want := []string{"{key:{shop:1},partialFilterExpression:{gone:{$eq:null}}}", "{key:{state:1}}", "{key:{gone:1}}"}; !slices.Equal(got, want) {
+	const live = "partialFilterExpression:{gone:{$eq:null}}}"
+	if want := []string{"{key:{shop:1}," + live, "{key:{state:1}}", "{key:{gone:1}}", "{key:{gone:1,_id:1}," + live}; !slices.Equal(got, want) {
 		t.Errorf("the indexes are %q, want %q", got, want)
 	}
 	if plan := mapping.NewCodec(mapped).PlanIndexes(); !plan.Serves(mapped, "carded", nil) || plan.Serves(mapped, "by_card", []string{"card"}) {

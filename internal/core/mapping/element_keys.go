@@ -9,17 +9,22 @@ import (
 )
 
 // elementIndexes returns those that find an embedded row by a key which does not name its parent, or by one of its table's indexes.
-func (c *Codec) elementIndexes() (indexes []Index) {
+// It also names those that MongoDB cannot have.
+func (c *Codec) elementIndexes() (indexes []Index, unfit []string) {
 	for _, e := range c.embedded(nil) {
 		t := e.Embeds.Table
 		// One that starts with the link finds a parent's rows, which its document has.
 		own := slices.DeleteFunc(slices.Clone(t.Indexes), func(ix record.Index) bool {
-			return len(ix.Columns) == 0 || slices.Contains(e.Embeds.Link, ix.Columns[0]) || len(e.rows.composites(ix)) > 1
+			return len(ix.Columns) == 0 || slices.Contains(e.Embeds.Link, ix.Columns[0])
 		})
 		if !t.KeyHolds(e.Embeds.Link) {
 			own = slices.Insert(own, 0, record.Index{Name: t.NameOfKey(), Columns: t.Key})
 		}
 		for _, index := range own {
+			if len(e.rows.composites(index)) > 1 {
+				unfit = append(unfit, index.Name)
+				continue
+			}
 			var keys bson.D
 			for place, column := range index.Columns {
 				if path, _ := c.holder(e, column); !slices.Contains(index.Columns[:place], column) {
@@ -29,7 +34,7 @@ func (c *Codec) elementIndexes() (indexes []Index) {
 			indexes = append(indexes, Index{Name: index.Name, Options: bson.D{{Key: "key", Value: keys}}})
 		}
 	}
-	return indexes
+	return indexes, unfit
 }
 
 // holder returns the column whose field has the values of an embedded table's column, and that field's whole path. A link's is an ancestor's key.

@@ -168,3 +168,20 @@ func TestAChildsIndexesReachIntoItsArray(t *testing.T) {
 		t.Errorf("the indexes are %s, and not %s", got, want)
 	}
 }
+
+func TestEmbeddedTablesIndexIsBuiltOnItsRootOrNamed(t *testing.T) {
+	tables, rules := invoiceTables()
+	lines := tables[2]
+	lines.Columns = append(lines.Columns, record.Column{Name: "tags", Type: record.Array, Element: record.Text}, record.Column{Name: "meta", Type: record.JSONB})
+	lines.Indexes = []record.Index{{Name: "two_arrays", Columns: []int{3, 4}}}
+	rules["lines"] = TableRule{Embed: rules["lines"].Embed, Indexes: []IndexRule{{Keys: []string{"meta.ref", "-price"}}}}
+	roots, problems := Apply(tables, rules)
+	if len(problems) > 0 {
+		t.Fatal(problems)
+	}
+	plan := NewCodec(roots[0]).PlanIndexes()
+	declared := bson.D{{Key: "lines.meta.ref", Value: 1}, {Key: "lines.price", Value: -1}}
+	if !slices.ContainsFunc(plan.Indexes, func(index Index) bool { return fmt.Sprint(index.Options[0].Value) == fmt.Sprint(declared) }) || !slices.Equal(plan.Unbuilt, []string{"two_arrays"}) {
+		t.Errorf("the plan is %+v", plan)
+	}
+}

@@ -61,7 +61,9 @@ func (c *Codec) PlanIndexes(shardKey ...int) (plan IndexPlan) {
 			plan.Lost = append(plan.Lost, record.Rule{Name: index.Name, Reason: err.Error(), Collides: true})
 		}
 	}
-	for _, index := range c.elementIndexes() {
+	elements, unfit := c.elementIndexes()
+	plan.Unbuilt = unfit
+	for _, index := range elements {
 		if !plan.add(index) {
 			plan.Unbuilt = append(plan.Unbuilt, index.Name)
 		}
@@ -72,14 +74,15 @@ func (c *Codec) PlanIndexes(shardKey ...int) (plan IndexPlan) {
 		if index.Unique {
 			options, _ = c.uniqueOptions(index, shardKey)
 		}
+		if i < len(c.table.Indexes) && c.table.Indexes[i].Unique { // What stands in for a rule, or beside it, has every document.
+			index.Where = nil
+		}
+		keys = c.queueKeys(keys, index.Where)
 		// Queries do not use an index that leaves documents out, has a collation, or has other fields or another order, so it needs a plain twin.
 		if len(keys) == 0 || onlyID(keys) || len(options) == 1 && !copied && slices.Equal(index.Columns[:len(shardKey)], shardKey) {
 			continue
 		}
 		fits := len(c.composites(index)) < 2 && len(keys) <= maxIndexFields
-		if i < len(c.table.Indexes) && c.table.Indexes[i].Unique { // What stands in for a rule, or beside it, has every document.
-			index.Where = nil
-		}
 		if (!fits || !plan.add(Index{index.Name, false, c.searchOptions(keys, index.Where)})) && !index.Unique {
 			plan.Unbuilt = append(plan.Unbuilt, index.Name)
 		}

@@ -39,6 +39,20 @@ func (c *Codec) searchOptions(keys bson.D, where record.Condition) bson.D {
 	return bson.D{{Key: "key", Value: keys}, {Key: "partialFilterExpression", Value: conjunction(terms)}}
 }
 
+// queueKeys puts the fields that a condition tests before a lone _id, on which MongoDB can have no partial index. It leaves other keys as they are.
+func (c *Codec) queueKeys(keys bson.D, where record.Condition) bson.D {
+	if !onlyID(keys) {
+		return keys
+	}
+	var columns []int
+	for _, test := range slices.Concat(where...) {
+		if !slices.Contains(c.table.Key, test.Column) && !c.columns[test.Column].holdsArrays() && len(columns) < maxIndexFields-1 {
+			columns = append(columns, test.Column)
+		}
+	}
+	return append(c.indexKeys(record.Index{Columns: columns}, false), keys...)
+}
+
 // without returns what a plain index can keep of one that uses a column. It has no columns if that is nothing.
 func without(index record.Index, column int) record.Index {
 	if at := slices.Index(index.Columns, column); at >= 0 {

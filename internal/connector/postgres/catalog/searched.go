@@ -32,6 +32,8 @@ type Searched struct {
 	IsRule bool
 	// As names the table's Indexes that stand for it. It is empty if none does.
 	As string
+	// OfKey says that it is on the key alone, with a condition of which no part can be kept.
+	OfKey bool
 	// Reads names the columns that its keys are made of.
 	Reads []string
 }
@@ -52,6 +54,9 @@ func (f *facts) addSearched(t *tableFacts, r *Relation) {
 		}
 		for _, columns := range lists {
 			index := record.Index{Name: s.Name, Columns: columns, Where: f.widerCondition(t, r, s)}
+			if found.OfKey = s.Condition != "" && index.Where == nil && slices.Equal(columns, table.Key); found.OfKey {
+				continue
+			}
 			if same := slices.IndexFunc(table.Indexes, index.SameRule); same >= 0 { // as each partition's own is
 				index = table.Indexes[same]
 			} else {

@@ -118,8 +118,11 @@ func (f *Finder) drop(ctx context.Context, s *Server, why error) {
 	}
 }
 
+// Fit returns the standbys that the latest search found fit.
+func (f *Finder) Fit(ctx context.Context) []*Server { return f.current(ctx).fit }
+
 // Any reports whether some standby is fit.
-func (f *Finder) Any(ctx context.Context) bool { return len(f.current(ctx).fit) > 0 }
+func (f *Finder) Any(ctx context.Context) bool { return len(f.Fit(ctx)) > 0 }
 
 // Lone reports whether the latest search found nothing even to try.
 func (f *Finder) Lone() bool {
