@@ -1,10 +1,12 @@
 package realdb
 
 import (
+	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
@@ -21,6 +23,7 @@ func TestMigrationWithoutEventTriggersMendsItsFenceAndGoesToItsEnd(t *testing.T)
 	// This leaves the side as an earlier release may have closed it.
 	m.asAdmin(pgtest.ForbidEventTriggers + "; SELECT _tidemark.set_keepers(false)")
 	m.wantRows("SELECT count(*) FROM pg_event_trigger", "(0)")
+	clitest.Eventually(t, "status to name the risk", func() bool { return strings.Contains(m.cli.Must("status"), "closed without event triggers") })
 	m.sql("CREATE TABLE pay_b PARTITION OF pay FOR VALUES FROM (10) TO (20); GRANT ALL ON ALL TABLES IN SCHEMA public TO payments")
 	m.awaitTrue("NOT has_table_privilege('payments', 'acct', 'SELECT, INSERT') AND NOT has_table_privilege('payments', 'pay_b', 'SELECT, INSERT')")
 	m.awaitTrue("NOT EXISTS (SELECT FROM _tidemark.unguarded)")

@@ -17,16 +17,18 @@ const cutOffReadersQuery = `
 	SELECT format('the reader %s cannot read the closed tables, because the fenced user %s has its rights', reader::regrole, sharer::regrole),
 	       'take that role from that user', true FROM shared_readers ORDER BY 1`
 
-// rightsWarnings describes whom the gateway or a closed side refuses against the file. A side that cannot say has its failure reported elsewhere.
+// rightsWarnings describes whom the gateway or a closed side refuses against the file, or may let in. A side that cannot say has its failure reported elsewhere.
 func (s *Side) rightsWarnings(ctx context.Context) (warnings []string) {
 	queries := []string{roleChecks}
-	if len(s.Config.Readers) > 0 {
-		if fence, err := s.State.Fence(ctx); err == nil && fence.Step == side.Standby {
+	var keepers []side.Problem
+	if fence, err := s.State.Fence(ctx); err == nil && fence.Step == side.Standby {
+		keepers, _ = s.State.CheckClosedKeepers(ctx)
+		if len(s.Config.Readers) > 0 {
 			queries = append(queries, cutOffReadersQuery)
 		}
 	}
 	problems, _ := s.Problems(ctx, nil, queries...)
-	for _, p := range problems {
+	for _, p := range append(problems, keepers...) {
 		warnings = append(warnings, problemError(p).Error())
 	}
 	return warnings

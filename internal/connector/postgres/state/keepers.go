@@ -32,15 +32,26 @@ func DeputyScript(user string) string {
 
 // CheckKeepers warns if this user cannot have the event triggers, without which only a cutover is refused. It needs no state to be installed.
 func (s State) CheckKeepers(ctx context.Context) ([]side.Problem, error) {
+	return s.keepersWarning(ctx, "the migration's user may make no event triggers, so a cutover is refused: a GRANT or a new table could open a closed table, and a write to it could be lost")
+}
+
+// CheckClosedKeepers warns of a closed side that lacks them, as an earlier release may have left it.
+func (s State) CheckClosedKeepers(ctx context.Context) ([]side.Problem, error) {
+	var kept bool
+	err := s.Pool.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_catalog.pg_event_trigger WHERE evtfoid = '_tidemark.keep_grants'::regproc)").Scan(&kept)
+	if kept || err != nil {
+		return nil, err
+	}
+	return s.keepersWarning(ctx, "PostgreSQL is closed without event triggers, so a GRANT or a table that is made anew opens a closed table for a moment, and a write to it can be lost")
+}
+
+func (s State) keepersWarning(ctx context.Context, text string) ([]side.Problem, error) {
 	if may, err := s.mayMakeKeepers(ctx); may || err != nil {
 		return nil, err
 	}
 	var user string
 	err := s.Pool.QueryRow(ctx, "SELECT quote_ident(current_user)").Scan(&user)
-	return []side.Problem{{
-		Text: "the migration's user may make no event triggers, so a cutover is refused: a GRANT or a new table could open a closed table, and a write to it could be lost",
-		Fix:  DeputyScript(user), Warning: true,
-	}}, err
+	return []side.Problem{{Text: text, Fix: DeputyScript(user), Warning: true}}, err
 }
 
 func (s State) mayMakeKeepers(ctx context.Context) (may bool, err error) {
