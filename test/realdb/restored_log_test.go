@@ -1,6 +1,7 @@
 package realdb
 
 import (
+	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -32,6 +33,7 @@ func TestRestoredSourceLeavesAGapOnRecord(t *testing.T) {
 			}
 			m.onControlNodes((*local.Node).Start)
 			m.startWorkers()
+			clitest.Eventually(t, "the gap to be listed under the halt", func() bool { text, _ := m.cli.Run("verify"); return strings.Contains(text, "lost a part of its log") })
 			clitest.Eventually(t, "a recopy", func() bool { _, code := m.cli.Run("recopy"); return code == 0 })
 			m.cli.Ready()
 			m.wantForeign("verify", 1, "source gap")

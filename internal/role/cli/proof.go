@@ -54,7 +54,7 @@ func (s Session) Verify(ctx context.Context, full bool, reportPath string) error
 // listKnown lists the mismatches on record when the proof cannot be brought up
 // to date, as under a halt, and fails with the reason.
 func (s Session) listKnown(ctx context.Context, refusal *api.Refusal) error {
-	if status, err := api.GetStatus.Do(ctx, s.Control, api.Nothing{}); err != nil || status.Drift+status.ForeignWrites == 0 {
+	if !s.hasAnyOnRecord(ctx) {
 		return refusal
 	}
 	out := bufio.NewWriter(s.Out)
@@ -67,6 +67,16 @@ func (s Session) listKnown(ctx context.Context, refusal *api.Refusal) error {
 	l, err := s.listText(ctx, out, alsoUnrecorded)
 	fmt.Fprintf(out, "%s on record. There may be more.%s\n", human.Plural(l.DriftKeys, "mismatched key"), foreignAdvice(l))
 	return errors.Join(refusal, err, out.Flush())
+}
+
+// hasAnyOnRecord also looks for a gap, which status does not count.
+func (s Session) hasAnyOnRecord(ctx context.Context) bool {
+	status, err := api.GetStatus.Do(ctx, s.Control, api.Nothing{})
+	if err != nil || status.Drift+status.ForeignWrites > 0 {
+		return err == nil
+	}
+	page, err := api.ForeignWrites.Do(ctx, s.Control, api.ForeignRequest{})
+	return err == nil && len(page.Writes) > 0
 }
 
 func leftOutText(left api.LeftOut) string {
