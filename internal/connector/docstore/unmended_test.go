@@ -11,6 +11,7 @@ import (
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/docstore/fields"
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func startAlone(t *testing.T) *fixture {
@@ -119,6 +120,14 @@ func TestDamageThatNoPeerContradictsIsNotServed(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A loss from before the upgrade is enrolled as a deletion, and so leaves what this one does.
+func TestDocumentThatVanishedWithItsTwinIsNotTakenForAbsent(t *testing.T) {
+	f := startAlone(t)
+	key, _ := f.damageAccount(0, wire.Item{Kind: wire.Delete})
+	f.mendAll(0)
+	knownbug.Expect(t, "a loss that only its collection's sum shows", "is served", f.refusesAsDamaged(record.Op{Kind: record.Get, Table: f.tables[0], Key: key}))
 }
 
 // vanished reports whether a copy's scan and a lookup say that a key of the first table has lost its document.

@@ -19,10 +19,14 @@ func TestPagesChangeNoAnswer(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			w, random := newTwins(t), rand.New(rand.NewPCG(seed, 0))
+			paged, plain := 0, 0
 			for range 500 {
 				w.randomStep(random)
+				paged, plain = paged+len(w.paged.keysIn(pageSpace)), plain+len(w.plain.keysIn(pageSpace))
 			}
-			w.compare()
+			if w.compare(); paged == 0 || plain > 0 {
+				t.Errorf("%d pages were seen where there should be some, and %d where there should be none", paged, plain)
+			}
 			if damaged := w.paged.scrub(func() {}); damaged != nil {
 				t.Errorf("the scrub reports %v", damaged)
 			}
