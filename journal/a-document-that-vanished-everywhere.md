@@ -45,3 +45,4 @@ The runs after the change waited twice as long for their cores, so differences o
 - Two tests of a leader that goes on from a lost document stopped meeting their fault, since the leader now sees the loss and gives way. Their drill now removes the entry in the roll too.
 
 **What is left.** A key that vanishes together with its twin, which lies in another file, is found only by a peer or by the scrub. So is a document that was lost before the upgrade.
+Both go on reading as absent after the scrub's report, although the comparison with the other side has named the key by then. That is a known issue.

@@ -8,6 +8,6 @@
 
 **Fix.** A wipe lists in the roster each index that has a planned name and other fields. It is then given up like any other, so a late call of an old plan cannot drop its successor.
 
-**Cost.** One more listing of indexes for each wipe. An administrator's own index of that very name on a standby is dropped too.
+**Cost.** One more listing of indexes for each wipe. An administrator's own index of that very name on a standby is dropped too, unless [it was there before the planned one](indexes-for-queries.md#a-second-trial).
 
 **Test.** `TestStandbyThatIsRestoredToBeforeARenameGetsItsIndexesAgain`.

@@ -25,7 +25,7 @@ An index that stands in for a rule stays whole, as released plans have it. A fil
 | Option | Verdict |
 |---|---|
 | Every index with no counterpart | Real schemas have many that nothing uses, and a long list gets accepted unread |
-| Those with a search in the primary's statistics | Chosen. It misses a standby's queries, which still get the warning |
+| Those with a search in the statistics | Chosen. At first only the primary's were read, which missed a standby's reports |
 | Also at later cutovers | No. The application has run on the target by then, and an upgrade must not hold up a migration that has |
 
 A declared index counts for any lost one that reads one of its columns. The file has no way to name the pair, and nobody can tell whether `[mail]` does the work of `lower(mail)`.
@@ -42,3 +42,13 @@ and built an exception for plain indexes. Its test passed without it: that rollb
 An index that the operator had made under the source's name, as the old warning advised, would have stopped the builds with a conflict of names. It now stands in, if it has the same fields.
 
 Medusa's schema was not migrated again, so the count that it now gets is not measured.
+
+## A second trial
+
+Another tester (a model) migrated three tables with some 50 indexes, one of them embedded and one partitioned, and upgraded a migration of v0.6.0.
+
+| What happened | Now |
+|---|---|
+| `(id) WHERE state = 'due'` got no index and no warning, since an index on `_id` alone is skipped. The query read all 2,000 documents | The tested fields lead, and `_id` follows. An absent field after `_id` would also allow a filter, but would serve only a query that sorts |
+| An operator's `{who, what}` had the name of `(who, lower(what))`. After the upgrade none of that table's builds succeeded, and after a rollback the table halted. With a new copy the index was dropped instead | A revision lists such an index as foreign, and the planned one takes the next name. Only a revision can tell: later, it looks like one that a restore has brought back |
+| An embedded table's index on two arrays was left out unnamed | It is named as any other is |
