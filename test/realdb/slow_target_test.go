@@ -30,6 +30,21 @@ func (m *migration) rollBackWith(flags ...string) (report api.SwitchReport) {
 	return report
 }
 
+func TestRollbackGetsPastADeadRouterAndANewWriterWithoutAPass(t *testing.T) {
+	m := prepare(t, setup{schema: acct, mongo: mongotest.Options{Shards: 1, Members: 1}})
+	m.startFromInit() // which accepts no risk
+	m.cutover()
+	m.set("acct", 1, bson.M{"bal": 7})
+	m.cli.Ready()
+	m.ok(m.mongo.Admin.Database("shop").RunCommand(t.Context(), bson.D{{Key: "createUser", Value: "clerk"}, {Key: "pwd", Value: "clerk"}, {Key: "roles", Value: bson.A{"readWrite"}}}).Err())
+	dead := m.mongo.Routers[1]
+	dead.Kill()
+	m.cli.Refused("waive shared_cluster", "rollback", "--without-router", dead.Addr)
+	m.cli.Must("waive", "shared_cluster")
+	m.rollBackWith("--without-router", dead.Addr)
+	m.wantRows("SELECT bal FROM acct WHERE id = 1", "(7)")
+}
+
 func TestRollbackGetsPastAFrozenRouterAndALongLag(t *testing.T) {
 	m := prepare(t, setup{busy: true, mongo: mongotest.Options{Shards: 2, Members: 1}})
 	healthy, sick := m.mongo.Routers[1], m.mongo.Routers[0]

@@ -125,6 +125,9 @@ func (f *Follower) reshape(ctx context.Context, now schedule.Situation, r migrat
 	}
 	defer sides.Close()
 	err = duty.OnBothSides(func(role side.Role) error {
+		if onlyAcceptsRisks(now, r) {
+			return nil
+		}
 		s := sides.Side(role)
 		err := s.Reshape(ctx)
 		if errors.Is(err, side.ErrNotPrepared) && r.Restart {

@@ -142,3 +142,14 @@ func acceptRisk(ctx context.Context, now schedule.Situation, r *migration.Revisi
 	r.Waivers = append(r.Waivers, fmt.Sprintf("the acceptance of the risk %q", name))
 	return nil
 }
+
+// onlyAcceptsRisks reports whether a revision leaves every table as it is. The sides then need no change,
+// which a target that is in trouble could refuse while its rollback waits for that very waiver.
+func onlyAcceptsRisks(now schedule.Situation, r migration.Revision) bool {
+	for name, t := range r.Define {
+		if t == nil || t != now.Sides.Table(name) {
+			return false
+		}
+	}
+	return len(r.Waivers) > 0 && len(r.Recopy)+len(r.Reindex) == 0
+}
