@@ -3,6 +3,7 @@ package mongo
 import (
 	"context"
 
+	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
@@ -27,7 +28,7 @@ func (s *Side) deposits() *mongo.Collection {
 func (s *Side) Deposit(ctx context.Context, order uint64, sealed []byte) error {
 	d := deposit{s.Config.Migration, int64(order), sealed}
 	replace := func() error {
-		_, err := s.deposits().ReplaceOne(ctx, call.Doc("_id", d.Migration, "order", call.Doc("$lte", d.Order)), d, options.Replace().SetUpsert(true))
+		_, err := s.deposits().ReplaceOne(ctx, call.Doc("_id", d.Migration, "order", call.Doc("$not", call.Doc("$gt", d.Order))), d, options.Replace().SetUpsert(true))
 		return err
 	}
 	err := replace()
@@ -39,11 +40,14 @@ func (s *Side) Deposit(ctx context.Context, order uint64, sealed []byte) error {
 
 // Deposits implements side.Holder.
 func (s *Side) Deposits(ctx context.Context) (map[string][]byte, error) {
-	cursor, err := s.deposits().Find(ctx, call.Doc("sealed", call.Doc("$type", "binData"), "_id", call.Doc("$type", "string")), options.Find().SetProjection(call.Doc("order", 0)))
-	stored, err := call.All[deposit](ctx, cursor, err)
+	cursor, err := s.deposits().Find(ctx, call.Doc())
+	stored, err := call.All[bson.Raw](ctx, cursor, err)
 	found := map[string][]byte{}
-	for _, d := range stored {
-		found[d.Migration] = d.Sealed
+	for _, d := range stored { // Any writer of the database may have put something else there.
+		migration, named := d.Lookup("_id").StringValueOK()
+		if _, sealed, ok := d.Lookup("sealed").BinaryOK(); ok && named {
+			found[migration] = sealed
+		}
 	}
 	return found, err
 }
