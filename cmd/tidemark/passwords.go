@@ -12,7 +12,10 @@ func passwordsCommand() *cobra.Command {
 
 Takes them from the file's two URLs, which may differ from those of the start in
 nothing else but tidemark_standbys, and tries them first. The rest of the file
-has no effect. After finish or abort the gateways need them too.`, func(cmd *cobra.Command, path string) error {
+has no effect. After finish or abort the gateways need them too.
+
+Control nodes whose disks were put back also take the file of a later migration
+that has other logins, and can then end that migration.`, func(cmd *cobra.Command, path string) error {
 		file, err := cli.ReadFile(path)
 		if err != nil {
 			return err

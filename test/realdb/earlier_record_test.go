@@ -1,7 +1,6 @@
 package realdb
 
 import (
-	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -10,23 +9,52 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestRecordOfAnEarlierMigrationNamesTheSideThatIsLive(t *testing.T) {
-	finishWithAnEarlierRecord(t, "127.0.0.1").wantRows("SELECT count(*) FROM pg_replication_slots", "(0)")
+	finishWithAnEarlierRecord(t, "127.0.0.1", func(*migration) {})
 }
 
+const lacksLogins = "whose logins the control nodes' record lacks"
+
 func TestRecordEndsALaterMigrationThatHasAnotherLogin(t *testing.T) {
-	var verdict error
-	if finishWithAnEarlierRecord(t, "localhost").text("SELECT count(*) FROM pg_replication_slots") != "(0)" {
-		verdict = errors.New("its slot is left")
-	}
-	knownbug.Expect(t, "a record cannot end a later migration whose URL it lacks", "slot is left", verdict)
+	finishWithAnEarlierRecord(t, "localhost", func(m *migration) {
+		m.awaitBlocker(lacksLogins)
+		m.cli.Refused(lacksLogins, "finish")
+		right := m.sourceURL
+		m.sourceURL = m.withPassword(right, "mistyped")
+		m.cli.Refused("open the source of migration", "passwords", "-f", m.file())
+		m.sourceURL = right
+		m.cli.Must("passwords", "-f", m.file())
+	})
+}
+
+func TestRecordOfAFinishedWaveAbortsALaterOneThatHasOtherLogins(t *testing.T) {
+	m := prepare(t, setup{schema: twoWaves})
+	m.moveWave("customers", appUsers)
+	putBack := m.keepControlDisks()
+	m.sourceURL, m.targetURL = strings.Replace(m.sourceURL, "127.0.0.1", "localhost", 1), strings.Replace(m.targetURL, "127.0.0.1", "localhost", 1)
+	m.cli.Must("start", "-f", m.waveFile("acct", appUsers))
+	m.cli.Ready()
+	m.cutover()
+	// What the application has put beside the deposits hides none of them.
+	m.did(m.app.Collection("_tidemark.plans").InsertMany(t.Context(), bson.A{
+		bson.M{"_id": "list", "sealed": bson.A{[]byte("x")}}, bson.M{"_id": "subtype", "sealed": bson.Binary{Subtype: 0x80}}, bson.M{"_id": "forged", "sealed": []byte("x")},
+	}))
+	m.rollback()
+	putBack()
+	m.awaitBlocker(lacksLogins)
+	m.cli.Must("passwords", "-f", m.waveFile("acct", appUsers))
+	m.awaitBlocker("by which the source is live")
+	m.cli.Must("abort")
+	m.wantRows("SELECT count(*) FROM pg_replication_slots", "(0)")
+	m.sql("UPDATE acct SET bal = 7 WHERE id = 1")
+	m.awaitReply(`"bal":7`, getAccount)
+	m.awaitReply(fromTarget, getCustomer)
 }
 
 // finishWithAnEarlierRecord has the later migration reach PostgreSQL under a host's name.
-func finishWithAnEarlierRecord(t *testing.T, host string) *migration {
+func finishWithAnEarlierRecord(t *testing.T, host string, afterRestore func(*migration)) {
 	m := migrate(t, setup{schema: acct})
 	putBack := m.keepControlDisks()
 	m.cli.Must("abort")
@@ -36,6 +64,7 @@ func finishWithAnEarlierRecord(t *testing.T, host string) *migration {
 	m.cutover()
 	m.set("acct", 1, bson.M{"bal": 7})
 	putBack()
+	afterRestore(m)
 	m.awaitBlocker("by which the target is live")
 	if live := m.cli.Status().Live; live != side.Target {
 		t.Errorf("the status has the %s as live", live)
@@ -46,7 +75,7 @@ func finishWithAnEarlierRecord(t *testing.T, host string) *migration {
 	m.wantSourceClosed()
 	m.wantDocuments(1, "acct", bson.M{"bal": 7})
 	m.awaitReply(`"bal":7`, getAccount)
-	return m
+	m.wantRows("SELECT count(*) FROM pg_replication_slots", "(0)")
 }
 
 func TestRecordOfAnEarlierMigrationThatWasRolledBackNamesTheSource(t *testing.T) {

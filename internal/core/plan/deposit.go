@@ -47,9 +47,12 @@ func (d Deposit) Follows(migration string) bool {
 // Redefines reports whether the deposit has a revision that the sides hear of, and that a plan of the same migration lacks.
 func (d Deposit) Redefines(p *Plan) bool { return d.Plan.sidesRevision() > p.sidesRevision() }
 
-// PlanAfter returns the deposit's plan as the successor of another, whose URLs it takes. It returns nil if it needs a login that the other lacks.
-func (d Deposit) PlanAfter(own *Plan) *Plan {
+// PlanAfter returns the deposit's plan as the successor of another, with the URLs given and then the other's. It returns nil if it needs a login that they lack.
+func (d Deposit) PlanAfter(own *Plan, given ...string) *Plan {
 	urls, complete := map[string]string{}, true
+	for _, url := range given {
+		urls[spec.Login(url)] = url
+	}
 	own.withURLs(func(url string) string {
 		if urls[spec.Login(url)] == "" {
 			urls[spec.Login(url)] = url

@@ -47,7 +47,8 @@ func (l *Leader) ChangePasswords(ctx context.Context, file spec.File) (api.Nothi
 			continue
 		}
 		if !spec.SameButForSecrets(standbys.ReplaceAllString(*e.stored, "$1"), standbys.ReplaceAllString(e.given, "$1")) {
-			return api.Nothing{}, fmt.Errorf("only the password and the standbys of the %s's URL can change; the migration has %s", e.role, spec.Redact(*e.stored))
+			refusal := fmt.Errorf("only the password and the standbys of the %s's URL can change; the migration has %s", e.role, spec.Redact(*e.stored))
+			return api.Nothing{}, l.takeLater(ctx, p, file, refusal)
 		}
 		*e.stored, changed = e.given, true
 		if err := l.tryLogin(ctx, e.plan.Config(e.role)); err != nil {
@@ -63,6 +64,23 @@ func (l *Leader) ChangePasswords(ctx context.Context, file spec.File) (api.Nothi
 		_, err := l.term.Apply(ctx, migration.PasswordsChanged{Plan: p})
 		return !errors.Is(err, migration.ErrSwitching), err
 	})
+}
+
+// takeLater has a record that was put back take the later migration whose file this is. If there is none, it returns refusal.
+func (l *Leader) takeLater(ctx context.Context, p *plan.Plan, file spec.File, refusal error) error {
+	later, err := l.Warden.LaterPlan(ctx, p, file)
+	if later == nil {
+		return errors.Join(refusal, err)
+	}
+	for _, role := range []side.Role{side.Source, side.Target} {
+		if err := l.tryLogin(ctx, later.Plan.Config(role)); err != nil {
+			return fmt.Errorf("open the %s of migration %q: %w", role, later.Later.State.Name, err)
+		}
+	}
+	if _, err = l.term.Apply(ctx, *later); err != nil {
+		return err
+	}
+	return l.Warden.InspectRecord(ctx) // The deposit may be from before a switch.
 }
 
 func (l *Leader) tryLogin(ctx context.Context, config side.Config) error {

@@ -38,6 +38,9 @@ func when(list *[]string, blocked bool, format string, args ...any) {
 // passes within moments.
 func (r *Reporter) Blockers(state *plan.State, waivers api.Waivers) (lasting, passing []string) {
 	lasting = r.term.Stops(state)
+	if later := r.warden.LaterMigration(state); later != nil {
+		lasting = append(lasting, later.Error())
+	}
 	if passing, _ = r.stalls(state, waivers); state.Stage != plan.Running {
 		return lasting, passing
 	}

@@ -5,11 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync/atomic"
 
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/core/spec"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
@@ -35,6 +38,8 @@ type comparison struct {
 	edition
 	// missing says that the side has no deposit, and ended that it has one from the migration's end.
 	missing, ended bool
+	// lacking is set if it has one of a later migration whose logins the record lacks. It gives the way on.
+	lacking error
 }
 
 type comparisons struct{ source, target atomic.Pointer[comparison] }
@@ -86,8 +91,8 @@ func (w *Warden) reconcileOnce(ctx context.Context, role side.Role) (regained bo
 			return err
 		}
 		own := plan.DepositOf(p, state)
-		latest, known := w.latestOf(found, p)
-		outcome.missing, outcome.ended = !known, known && latest.State.Over()
+		latest, known, lacking := w.latestOf(found, p)
+		outcome.missing, outcome.ended, outcome.lacking = !known, known && latest.State.Over(), lacking
 		switch {
 		case known && (latest.Follows(p.Migration) || latest.Order() > own.Order()):
 			after, err := w.term.Apply(ctx, migration.Regained{Seen: own, Later: latest, Plan: latest.PlanAfter(p), From: role})
@@ -106,14 +111,49 @@ func (w *Warden) reconcileOnce(ctx context.Context, role side.Role) (regained bo
 }
 
 // latestOf picks, among a side's deposits, that of the last migration which has followed a plan's, or else the plan's own.
-func (w *Warden) latestOf(found map[string][]byte, p *plan.Plan) (latest plan.Deposit, known bool) {
-	for id, sealed := range found {
-		d, ours := w.term.OpenDeposit(id, sealed)
-		if ours && (id == p.Migration || d.Follows(p.Migration)) && d.PlanAfter(p) != nil && (!known || d.Follows(latest.Plan.Migration)) {
+// It passes over those that need a login which neither the plan nor the given URLs have, and then also gives the way on.
+func (w *Warden) latestOf(found map[string][]byte, p *plan.Plan, given ...string) (latest plan.Deposit, known bool, lacking error) {
+	for _, id := range slices.Sorted(maps.Keys(found)) {
+		switch d, ours := w.term.OpenDeposit(id, found[id]); {
+		case !ours || id != p.Migration && !d.Follows(p.Migration):
+		case d.PlanAfter(p, given...) == nil:
+			lacking = fmt.Errorf("the databases have gone on to migration %q, whose logins the control nodes' record lacks; "+
+				"put the control nodes' latest disks back, or give its file to `tidemark passwords -f FILE`", d.State.Name)
+		case !known || d.Follows(latest.Plan.Migration):
 			latest, known = d, true
 		}
 	}
-	return latest, known
+	return latest, known, lacking
+}
+
+// LaterMigration fails, with the way on, if a side has shown a later migration that the record cannot take by itself.
+func (w *Warden) LaterMigration(state *plan.State) error {
+	for _, role := range []side.Role{side.Target, side.Source} {
+		if c := w.compared(state, role); c != nil && c.lacking != nil {
+			return c.lacking
+		}
+	}
+	return nil
+}
+
+// LaterPlan returns the event by which the record takes the latest migration that has followed its own, if a file has that one's logins, or else nil.
+// It asks the file's target, since the record's logins may have been dropped.
+func (w *Warden) LaterPlan(ctx context.Context, p *plan.Plan, file spec.File) (*migration.Regained, error) {
+	var later *migration.Regained
+	ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
+	defer cancel()
+	own, urls := plan.DepositOf(p, w.term.Latest().State), []string{file.Source.URL, file.Target.URL}
+	err := w.with(ctx, side.Config{URL: file.Target.URL, GatewayFence: file.Target.GatewayFence}, func(target side.Side) error {
+		if target.As.Holder == nil {
+			return nil
+		}
+		found, err := target.As.Holder.Deposits(ctx)
+		if latest, known, _ := w.latestOf(found, p, urls...); known && latest.Follows(p.Migration) {
+			later = &migration.Regained{Seen: own, Later: latest, Plan: latest.PlanAfter(p, urls...), From: side.Target}
+		}
+		return err
+	})
+	return later, err
 }
 
 // withHolder does nothing on a side that keeps no deposits. It opens the side by itself unless both are open.
@@ -177,6 +217,8 @@ func (w *Warden) RefuseLostPlan(ctx context.Context) error {
 	err := w.reconcile(ctx, side.Target)
 	if state := w.term.Latest().State; !behind(state) || errors.Is(err, migration.ErrOvertaken) {
 		return err
+	} else if later := w.LaterMigration(state); later != nil {
+		return &api.Refusal{Message: "cannot finish; with --accept-unchecked it would end only the record's own migration", Reasons: []string{later.Error()}}
 	} else if c := w.compared(state, side.Target); err == nil && c != nil && c.missing {
 		err = errors.New("the target has no copy of the plan, as when an earlier release made the cutover")
 	}
