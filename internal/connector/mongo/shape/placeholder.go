@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
-	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
@@ -99,7 +98,7 @@ func (s *Shaper) dropView(ctx context.Context, name string, may func(*store.Stat
 		_, err := store.Durably(ctx, s.DB, store.Doc("drop", name))
 		return err
 	})
-	if _, answered := errors.AsType[mongo.ServerError](err); err != nil && (!answered || mongo.IsNetworkError(err)) {
+	if call.MayYetCome(err) {
 		return err
 	}
 	_, failure := s.ChangeState(ctx, func(st *store.State) error {
