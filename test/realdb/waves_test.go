@@ -159,10 +159,11 @@ func TestTheGatewayIsTheFenceWhereRolesCannotBeChanged(t *testing.T) {
 			m.wantRows("SELECT bal FROM acct WHERE id = 1", fmt.Sprintf("(%d)", added))
 
 			credit := bson.M{"$set": bson.M{"bal": 5}}
-			if _, err := m.newTargetUser("stranger", "readWrite").Collection("acct").UpdateByID(t.Context(), 2, credit); blocked && err == nil {
-				t.Fatal("the closed side acknowledged a plain driver's update")
+			if _, err := m.newTargetUser("stranger", "readWrite").Collection("acct").UpdateByID(t.Context(), 2, credit); blocked == (err == nil) {
+				t.Fatalf("a plain driver's update on the closed side gave %v", err)
+			} else if blocked { // Without the block, it is that update which must go on record.
+				m.did(m.admin.Collection("acct").UpdateByID(t.Context(), 2, credit))
 			}
-			m.did(m.admin.Collection("acct").UpdateByID(t.Context(), 2, credit))
 			m.cli.Refused("foreign write", "verify")
 			m.cli.Run("repair")
 			m.cli.Must("dismiss")

@@ -49,7 +49,8 @@ func TestUserWhomTheFenceCannotSeeCannotReadAClosedCopy(t *testing.T) {
 	f.ok(f.side.Routers.Refresh(f.ctx)) // The routers forget the application's rights, as they do by themselves.
 	f.cluster.Config.Members[0].Kill()
 	verdict := read(idle)
-	if _, tried := errors.AsType[mongo.ServerError](verdict); tried { // It has passed the check of rights, and then found no shard.
+	const codeNoHost = 133
+	if store.HasCode(verdict, codeNoHost) { // It has passed the check of rights, and then found no config server to name the shard.
 		verdict = served(nil)
 	}
 	knownbug.Expect(t, "without config servers an idle connection reads the closed copy", "was served", verdict)
