@@ -65,3 +65,6 @@ Under an accepted risk, whom the roles miss can now insert and update, where it 
 `TestPlainDriverCannotDeleteUnderTheGatewayAsFenceInAnyMigration`, `TestPrintedCommandsGiveALaterWaveTheBlock`, `TestCheckNamesTheIndexesThatTheBlockHoldsUp`,
 `TestBlockIsSetBesideAnEarlierWavesTransactionsAcrossShards`, `TestEarlierWaveGoesOnAfterALeaderHasDiedWhileItSetTheBlock`.
 Two are expected to fail: `TestHolderOfAPassCannotDeleteUnderANewRole` and `TestUpgradedLaterWaveHasTheBlockAtOnce`.
+
+**Later: a rollback that nothing could free.** With a router down, a new writer without a pass refused the rollback, and `waive` failed, since every revision had the routers read the users again. On shards the pass needs a waiver too.
+A revision that only accepts a risk now changes neither side. Letting `--without-router` pass that refusal was turned down: it would stop the neighbor's writes, or drop the block, unasked. `TestRollbackGetsPastADeadRouterAndANewWriterWithoutAPass` has the case.

@@ -11,8 +11,8 @@ Four known bugs came from that: an empty table or a swap of names got the wrong 
 | What about the 2 s between the two? | A cutover and `finish` wait for the target's deposit. So a revision that no deposit has was made with the present side live, and following PostgreSQL's tables again gives the same fields. That is why `regainByTarget` stays |
 | Which is later? | The revision that the sides hear of, then the quiet revisions, then the end. The revision alone failed on paper: a record may lose quiet revisions without harm, and then uses their numbers again |
 | One slot, or one for each migration? | One for each. A single slot needs an order between migrations, which only a clock could give, and two clusters may use one database in turn. A later migration names the earlier ones, which orders them |
-| Why sealed? | Any writer of a live MongoDB can edit it, and any user of PostgreSQL can read it. An edited plan would have the gateway serve other collections |
-| Take the passwords too? | No: they would be in every dump. So a later migration is taken only if it logs in as the record does |
+| Why sealed? | Any writer of a live MongoDB can edit it, and any user of PostgreSQL can read it. An edited plan would have the gateway serve other collections. One document of another shape there used to fail every read of them, and is now passed over |
+| Take the passwords too? | No: they would be in every dump. So a later migration is taken by itself only if it logs in as the record does. For any other, `status` and `finish` ask for its file, which `passwords` takes. Trying the record's own URLs in their place was turned down: another user may own PostgreSQL's state |
 | Does a record that has missed `finish` end by itself? | No. It halts as before, and `finish` makes its checks. A record that had ended already goes straight to the later end, since a halt would stop the gateways |
 | A new capability? | No. The three sides that can say what they hold are the three that keep deposits. The row store keeps none |
 
