@@ -109,6 +109,26 @@ func TestSideWithVeryManyGrantsClosesWithinThePause(t *testing.T) {
 	f.want(gates, "0")
 }
 
+func TestGateKeepsNoRightThatItsHolderLosesWithoutARevoke(t *testing.T) {
+	f := withManyGrants(t)
+	f.admin("CREATE ROLE former; CREATE ROLE heir; GRANT former, heir TO " + pgtest.Migrator + "; ALTER TABLE t2 OWNER TO former; ALTER TABLE t3 OWNER TO former")
+	readers := func(table string) string {
+		return "SELECT string_agg(who, ' ') FROM unnest('{u1,u2,u3,u4,former,heir}'::text[]) AS who WHERE has_table_privilege(who, '" + table + "', 'SELECT')"
+	}
+
+	f.ok(f.side.ReadyToFreeze(f.ctx))
+	f.admin("DROP OWNED BY u1; ALTER TABLE t2 OWNER TO heir")
+	f.want(readers("t2"), "u2 u3 u4 heir")
+
+	f.cutOver()
+	f.admin("SET session_replication_role = replica; REVOKE SELECT ON t3 FROM u3; REASSIGN OWNED BY former TO heir") // No event trigger sees these.
+	f.ok(f.side.KeepFence(f.ctx))
+	f.admin("DROP OWNED BY u2")
+	f.switchInPause(side.Sealed, side.Live)
+	f.want(readers("t3"), "u4 heir")
+	f.want(readers("t1"), "u3 u4")
+}
+
 func TestGatesGoWhenTheMigrationEnds(t *testing.T) {
 	t.Parallel()
 	for name, live := range map[string]bool{"abort": true, "finish": false} {

@@ -111,6 +111,7 @@ BEGIN
     ELSE
         PERFORM _tidemark.set_keepers(true), _tidemark.close_grants(m.readers), _tidemark.admit_dumps();
     END IF;
+    PERFORM _tidemark.trim_gates(_tidemark.closed_tables()) WHERE _tidemark.gates() <> '{}';
 END $$;
 
 -- Opens the tables of a live side that its opening had to leave. One that is still being altered waits for the next call.

@@ -124,6 +124,45 @@ BEGIN
     WHERE gates <> '{}';
 END $$;
 
+-- What the gates have on some tables and their holders would not have, and the reverse. DROP OWNED or a new owner changes rights with no REVOKE.
+CREATE OR REPLACE FUNCTION _tidemark.gate_misfits(objects oid[]) RETURNS TABLE (object oid, attnum int2, gate oid, privilege text, surplus boolean)
+LANGUAGE plpgsql SET plan_cache_mode = force_custom_plan SET enable_nestloop = off SET jit = off AS $$
+#variable_conflict use_column
+BEGIN
+    RETURN QUERY
+    WITH due AS MATERIALIZED (SELECT * FROM unnest(_tidemark.withheld(objects))),
+         holders AS MATERIALIZED (SELECT grantee, to_regrole(_tidemark.gate_name(grantee))::oid AS gate FROM due WHERE grantee::text <> grantee::oid::text GROUP BY grantee),
+         lists (object, attnum, acl) AS (
+             SELECT oid, 0::int2, relacl FROM pg_class WHERE oid = ANY (objects)
+             UNION ALL SELECT attrelid, attnum, attacl FROM pg_attribute WHERE attrelid = ANY (objects) AND attnum > 0 AND NOT attisdropped)
+    SELECT object, attnum, gate, privilege, bool_and(had) FROM (
+        SELECT object, attnum, grantee, privilege_type, true FROM lists, aclexplode(acl) WHERE grantee IN (SELECT unnest(_tidemark.gates()))
+        UNION ALL SELECT object::oid, attnum::int2, gate, unnest(privileges), false FROM due JOIN holders USING (grantee)
+    ) AS rights (object, attnum, gate, privilege, had)
+    GROUP BY object, attnum, gate, privilege HAVING bool_and(had) = bool_or(had);
+END $$;
+
+-- Takes that surplus from the gates. A table on which it has gone to somebody else leaves them.
+CREATE OR REPLACE FUNCTION _tidemark.trim_gates(objects oid[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    replication_role text := current_setting('session_replication_role');
+    surplus _tidemark.grants[];
+    step int;
+BEGIN
+    objects := ARRAY(SELECT t FROM unnest(_tidemark.gated(_tidemark.gates())) AS t WHERE t IN (SELECT unnest(objects)) AND _tidemark.right_lacked(t) IS NULL);
+    SELECT array_agg(_tidemark.grant_of(object, attnum, gate, false, ARRAY[privilege], true)) INTO surplus
+    FROM _tidemark.gate_misfits(objects) AS m WHERE objects <> '{}' AND m.surplus;
+    IF surplus IS NULL THEN
+        RETURN;
+    END IF;
+    step := (_tidemark.hold_for_keeper()).step;
+    PERFORM set_config('session_replication_role', 'replica', true); -- so that what follows fires no event trigger
+    PERFORM _tidemark.change_grants(false, surplus);
+    objects := ARRAY(SELECT DISTINCT object FROM _tidemark.gate_misfits(ARRAY(SELECT DISTINCT object::oid FROM unnest(surplus))));
+    PERFORM CASE WHEN step IN (1, 4) THEN _tidemark.open_grants_on(objects) ELSE _tidemark.take_from_gates(objects) END;
+    PERFORM set_config('session_replication_role', replication_role, true);
+END $$;
+
 -- Drops the gates once they have no rights here. One that a copy of the database still names stays, with no member.
 CREATE OR REPLACE FUNCTION _tidemark.drop_gates() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE gate regrole;

@@ -155,6 +155,8 @@ BEGIN
         PERFORM _tidemark.hold_for_keeper();
         PERFORM _tidemark.follow_columns(), _tidemark.follow_owners(_tidemark.closed_tables());
     END IF;
+    PERFORM _tidemark.trim_gates(ARRAY(SELECT member FROM _tidemark.members WHERE TG_TAG = 'DROP OWNED' UNION SELECT member FROM _tidemark.members_of(touched)))
+    WHERE _tidemark.gates() <> '{}';
     IF namesakes || open <> '{}' THEN
         m := _tidemark.hold_for_keeper();
     END IF;
@@ -197,7 +199,7 @@ BEGIN
             ('kept', 'sql_drop', ARRAY['DROP TRIGGER', 'ALTER TABLE'], 'keep_guards'),
             ('granting', 'ddl_command_start', ARRAY['GRANT', 'REVOKE'], 'keep_grants'),
             ('granted', 'ddl_command_end', ARRAY['GRANT', 'REVOKE'], 'keep_grants'),
-            ('joined', 'ddl_command_end', ARRAY['CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'ALTER TABLE', 'CREATE SCHEMA', 'ALTER SCHEMA'], 'keep_members')
+            ('joined', 'ddl_command_end', ARRAY['CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'ALTER TABLE', 'CREATE SCHEMA', 'ALTER SCHEMA', 'DROP OWNED'], 'keep_members')
         ) AS due (name, event, tags, keeper) LEFT JOIN pg_event_trigger ON (evtfoid, evtevent) = (('_tidemark.' || keeper)::regproc, event)
         WHERE wanted = (evtname IS NULL)
     LOOP
