@@ -1,6 +1,7 @@
 package realdb
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -13,11 +14,13 @@ import (
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
-// deployer opens a session with the settings of a user's own, but for more patience.
+// usersSettings are those of a user's own session, but for more patience.
+const usersSettings = "SET tidemark.late_rules = off; SET tidemark.rule_timeout = '2 min'"
+
 func (m *migration) deployer() *pgx.Conn {
 	m.Helper()
 	conn := m.pg.Connect(m, pgtest.App)
-	m.did(conn.Exec(m.Context(), "SET tidemark.late_rules = off; SET tidemark.rule_timeout = '2 min'"))
+	m.did(conn.Exec(m.Context(), usersSettings))
 	return conn
 }
 
@@ -76,4 +79,27 @@ func TestRuleHoldsOnALiveTargetOnceItsDDLHasCommitted(t *testing.T) {
 	m.rollback()
 	m.wantRows("SELECT id, note FROM orders WHERE note IS NOT NULL ORDER BY id", "(2,x) (3,y)")
 	m.wantNoCopyAgain()
+}
+
+func TestRollbackEndsTheDeployThatHoldsUpTheWayBack(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	m.cutover()
+	const alter = "BEGIN; ALTER TABLE acct ADD CONSTRAINT capped CHECK (bal < 1000000)"
+	ctx, admin := t.Context(), m.pg.Connect(t, pgtest.Admin)
+	m.did(admin.Exec(ctx, alter))
+	m.cli.Refused(fmt.Sprintf("a table is being altered: let session %d", admin.PgConn().PID()), "rollback")
+	m.did(admin.Exec(ctx, "ROLLBACK"))
+	m.cli.Ready()
+
+	deploy := m.deployer()
+	m.did(deploy.Exec(ctx, alter))
+	m.set("acct", 1, bson.M{"bal": 7}) // which the table's lock keeps from PostgreSQL
+	m.cli.Run("rollback", "--dry-run")
+	m.did(deploy.Exec(ctx, "SELECT 1"))
+	m.cli.Must("rollback", "--max-pause", "60s") // No pause would be long enough beside that lock.
+	if _, err := deploy.Exec(ctx, "COMMIT"); err == nil {
+		t.Fatal("the deploy outlived the rollback")
+	}
+	m.wantRows("SELECT bal FROM acct WHERE id = 1", "(7)")
+	m.wantRows("SELECT count(*) FROM pg_constraint WHERE conname = 'capped'", "(0)")
 }

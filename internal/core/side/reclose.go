@@ -9,6 +9,9 @@ import (
 // The next call can close the rest even once the store is in a later migration.
 var ErrLeftOpen = errors.New("a table that an earlier wave moved is not yet closed again")
 
+// ErrBeingAltered says that replay cannot drain before a user's transaction has ended.
+var ErrBeingAltered = errors.New("a table is being altered")
+
 // TableFencer is a source whose fence is on each table, where applications meet it by themselves. A restore can open a finished
 // migration's tables to them, and a table that has left the plan, or failed to join it, stays fenced until it is released.
 // It goes by the tables' names, whether or not they could be migrated as they are.
@@ -41,6 +44,9 @@ type TableFencer interface {
 	Proposals(ctx context.Context) ([]Proposal, error)
 	// Answer lets one commit, or fails it.
 	Answer(ctx context.Context, p Proposal, verdict Verdict) error
+	// EndAlterations gives a moment to the transactions that have altered a table and keep replay out of it, and then ends them.
+	// It fails with ErrBeingAltered for one that it may not end, and does nothing unless the side stands by.
+	EndAlterations(ctx context.Context) error
 
 	// ConfirmRun has a live side serve again after a restart or a failover, which it cannot tell from the restore of a backup
 	// that was taken before a cutover. It calls live only if the side is waiting for that, and does nothing unless that reports true.

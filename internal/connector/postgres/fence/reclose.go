@@ -53,6 +53,9 @@ func (s *Keeper) Proposals(ctx context.Context) ([]side.Proposal, error) {
 	return s.State.Proposals(ctx)
 }
 
+// EndAlterations implements side.TableFencer.
+func (s *Keeper) EndAlterations(ctx context.Context) error { return s.State.EndAlterations(ctx) }
+
 // Answer implements side.TableFencer.
 func (s *Keeper) Answer(ctx context.Context, p side.Proposal, verdict side.Verdict) error {
 	return s.State.Answer(ctx, p, verdict)

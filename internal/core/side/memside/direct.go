@@ -116,6 +116,9 @@ func (directSource) Proposals(context.Context) ([]side.Proposal, error) { return
 // Answer has none to answer.
 func (directSource) Answer(context.Context, side.Proposal, side.Verdict) error { return nil }
 
+// EndAlterations has none to end.
+func (directSource) EndAlterations(context.Context) error { return nil }
+
 // ConfirmRun does nothing, since the store never waits to be confirmed.
 func (directSource) ConfirmRun(context.Context, func(context.Context) (bool, error)) error {
 	return nil

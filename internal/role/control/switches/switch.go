@@ -91,6 +91,7 @@ func (s *Switcher) Switch(ctx context.Context, request api.SwitchRequest) (api.S
 	defer s.switching.Release()
 	defer s.term.Board.Hush()()
 	defer s.valve.set(0)
+	defer s.keepEndingAlterations(ctx, request)()
 	ctx = under(ctx, request)
 	o, report := order{SwitchRequest: request, id: api.RequestID(ctx)}, api.SwitchReport{Live: request.To, DryRun: request.DryRun}
 	if request.WithoutTarget {
@@ -100,6 +101,9 @@ func (s *Switcher) Switch(ctx context.Context, request api.SwitchRequest) (api.S
 		return report, s.noteRefusal(ctx, request, err)
 	}
 	_ = s.schema.CatchUp(ctx) // If this fails, awaitClearance still finds the change.
+	if err := s.refuseAlterations(ctx, request); err != nil {
+		return report, s.noteRefusal(ctx, request, err)
+	}
 	o.tables = new(schema.Guard)
 	now, err := s.awaitClearance(ctx, o, &report)
 	if err == nil && !request.DryRun && now.Direction.Standby.As.Noter != nil {
