@@ -84,6 +84,7 @@ func TestRuleHoldsOnALiveTargetOnceItsDDLHasCommitted(t *testing.T) {
 func TestRollbackEndsTheDeployThatHoldsUpTheWayBack(t *testing.T) {
 	m := migrate(t, setup{schema: acct})
 	m.cutover()
+	m.cli.Ready()
 	const alter = "BEGIN; ALTER TABLE acct ADD CONSTRAINT capped CHECK (bal < 1000000)"
 	ctx, admin := t.Context(), m.pg.Connect(t, pgtest.Admin)
 	m.did(admin.Exec(ctx, alter))
@@ -93,9 +94,9 @@ func TestRollbackEndsTheDeployThatHoldsUpTheWayBack(t *testing.T) {
 
 	deploy := m.deployer()
 	m.did(deploy.Exec(ctx, alter))
-	m.set("acct", 1, bson.M{"bal": 7}) // which the table's lock keeps from PostgreSQL
 	m.cli.Run("rollback", "--dry-run")
 	m.did(deploy.Exec(ctx, "SELECT 1"))
+	m.set("acct", 1, bson.M{"bal": 7})           // which the table's lock keeps from PostgreSQL
 	m.cli.Must("rollback", "--max-pause", "60s") // No pause would be long enough beside that lock.
 	if _, err := deploy.Exec(ctx, "COMMIT"); err == nil {
 		t.Fatal("the deploy outlived the rollback")
