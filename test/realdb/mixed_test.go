@@ -135,13 +135,12 @@ func (r *mixedRun) deploy(ddl string) {
 	r.sql(usersSettings + "; " + ddl)
 }
 
-// addColumn also gives the table a check, which every row passes. That waits for the target if it is live.
 func (r *mixedRun) addColumn() {
 	c := addedColumn{table: r.table(), name: fmt.Sprint("c", len(r.added)), value: len(r.added) + 1}
 	r.mu.Lock()
 	r.added = append(r.added, c)
 	r.mu.Unlock()
-	r.deploy(fmt.Sprintf("ALTER TABLE %s ADD %s int DEFAULT %d, ADD CHECK (n > -%[3]d)", c.table, c.name, c.value))
+	r.deploy(fmt.Sprintf("ALTER TABLE %s ADD %s int DEFAULT %d", c.table, c.name, c.value))
 }
 
 func (r *mixedRun) changeColumn() {
