@@ -36,3 +36,6 @@ On 900 tables of 12 partitions with five users, a cutover paused for 0.83 s and 
 The next cutover was refused, because the moved grants had changed the catalogs, and reading those again outlasted the checks' 5 s. They are now read before those. Two cutovers then paused for 1.2 and 1.6 s, and two rollbacks for 0.5 and 0.7 s, on a busier machine.
 
 **Tests.** `TestSideWithVeryManyGrantsClosesWithinThePause` wants the pause to write no table's rights, where it used to time the closing. `TestLooksAtAClosedSideAddNothingToItsRecord` shows that the grants to give back do not grow with the time since the cutover.
+
+**A gate outlived `DROP OWNED`**, found a tester (a model): that takes the placeholders with no `REVOKE`, and the user went on reading a live side through its gate. An event trigger, and each look at a closed side, now take from the gates what their holders would not have.
+Doing so in the opening would put the work back into the pause. What fires no event trigger can therefore still be late around a switch.
