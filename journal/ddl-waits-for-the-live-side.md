@@ -29,4 +29,4 @@ The tests' own sessions have it on, so that those of following a late rule still
 **A tester (a model)** sent savepoints, immediate constraints, a prepared transaction, cancels, three deploys at once and a dead leader, beside payments. No payment waited over 0.1 s, and each check that failed left MongoDB within 1.3 s.
 
 - The rollback beside an open `ALTER` paused payments for 2.5 s for nothing, because the seal that ends such a transaction comes after the drain that it holds up. A rollback now ends those from its start to its end, since a deploy may try again at once. Beside one that retried five times it paused for 0.9 s. One that may not be ended refuses the rollback before its pause.
-- The mixed run now deploys with a user's settings. With a check in each `ADD COLUMN` it failed in one of six runs: a partition had just been attached, the leader's `enlist` waited for the DDL's lock, and the DDL waited for the leader until its timeout. **That is open**, so the run adds no checks yet. Failing such a commit at once, or hearing it before the enlisting, has not been tried.
+- The mixed run was tried with a user's settings and a check in each `ADD COLUMN`. It failed in one of six runs: a partition had just been attached, the leader's `enlist` waited for the DDL's lock, and the DDL waited for the leader until its timeout. **That is open**, so the run is as it was. Failing such a commit at once, or hearing it before the enlisting, has not been tried.

@@ -129,28 +129,22 @@ func (r *mixedRun) awaitWrites() {
 	clitest.Eventually(r, "writes to be acknowledged", func() bool { return r.acknowledged.Load() >= goal })
 }
 
-// deploy runs DDL as a user's own session would.
-func (r *mixedRun) deploy(ddl string) {
-	r.Helper()
-	r.sql(usersSettings + "; " + ddl)
-}
-
 func (r *mixedRun) addColumn() {
 	c := addedColumn{table: r.table(), name: fmt.Sprint("c", len(r.added)), value: len(r.added) + 1}
 	r.mu.Lock()
 	r.added = append(r.added, c)
 	r.mu.Unlock()
-	r.deploy(fmt.Sprintf("ALTER TABLE %s ADD %s int DEFAULT %d", c.table, c.name, c.value))
+	r.sql(fmt.Sprintf("ALTER TABLE %s ADD %s int DEFAULT %d", c.table, c.name, c.value))
 }
 
 func (r *mixedRun) changeColumn() {
 	i := slices.IndexFunc(r.added, func(c addedColumn) bool { return !c.dropped })
 	if i < 0 {
-		r.deploy("ALTER TABLE " + r.table() + " ALTER n TYPE bigint")
+		r.sql("ALTER TABLE " + r.table() + " ALTER n TYPE bigint")
 		return
 	}
 	c, change := &r.added[i], r.oneOf("DROP %s", "ALTER %s TYPE bigint")
-	r.deploy("ALTER TABLE " + c.table + " " + fmt.Sprintf(change, c.name))
+	r.sql("ALTER TABLE " + c.table + " " + fmt.Sprintf(change, c.name))
 	c.dropped = strings.HasPrefix(change, "DROP")
 }
 
@@ -165,9 +159,9 @@ func (r *mixedRun) addPartition() {
 			e := &entry{table: "pay", id: first + int(r.lastID.Add(1)), amounts: []int{1}, olderColumns: len(r.added)}
 			loaded, script = append(loaded, e), script+fmt.Sprintf("INSERT INTO %s VALUES (%d, 1);", name, e.id)
 		}
-		r.deploy(script + "ALTER TABLE pay ATTACH PARTITION " + name + bounds)
+		r.sql(script + "ALTER TABLE pay ATTACH PARTITION " + name + bounds)
 	} else {
-		r.deploy("CREATE TABLE " + name + " PARTITION OF pay" + bounds)
+		r.sql("CREATE TABLE " + name + " PARTITION OF pay" + bounds)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -177,7 +171,7 @@ func (r *mixedRun) addPartition() {
 
 func (r *mixedRun) failDeploy() {
 	newest := fmt.Sprint("pay_", len(r.ranges["pay"])-1)
-	r.deploy("BEGIN; ALTER TABLE " + r.oneOf(newest+" ALTER n SET STATISTICS 500", "pay DETACH PARTITION "+newest, "pay ADD failed float8 DEFAULT random()",
+	r.sql("BEGIN; ALTER TABLE " + r.oneOf(newest+" ALTER n SET STATISTICS 500", "pay DETACH PARTITION "+newest, "pay ADD failed float8 DEFAULT random()",
 		"acct DROP n", "acct ALTER n TYPE text", "acct RENAME TO accounts") + "; ROLLBACK")
 }
 
