@@ -17,12 +17,14 @@ func TestEveryCatalogThatIsReadIsVersioned(t *testing.T) {
 	f := parallel(t, "")
 	catalogs := strings.Fields(f.text("SELECT string_agg(relname, ' ') FROM pg_class WHERE relnamespace = 'pg_catalog'::regnamespace AND relkind = 'r'"))
 	var files []string
-	for _, pattern := range []string{"catalog/*.go", "catalog/sql/*", "sql/*", "state/sql/*"} {
+	for _, pattern := range []string{"catalog/*.go", "sql/*", "*/sql/*"} {
 		more, err := filepath.Glob(pattern)
 		f.ok(err)
 		files = append(files, more...)
 	}
-	covered := append([]string{"pg_subscription", "pg_largeobject_metadata"}, state.VersionedCatalogs...) // by other means, or only at the start
+	// These are covered by other means, or read only at the start. A table's rights in pg_shdepend change with its row in pg_class or pg_attribute,
+	// and the roles in pg_authid are versioned through pg_roles.
+	covered := append([]string{"pg_subscription", "pg_largeobject_metadata", "pg_shdepend", "pg_authid"}, state.VersionedCatalogs...)
 	for _, file := range files {
 		text, err := os.ReadFile(file)
 		f.ok(err)
