@@ -149,6 +149,8 @@ func TestMovedTableThatIsRestoredToAnotherOwnerKeepsNoOtherOpen(t *testing.T) {
 			m.awaitAdviceToGrant()
 			m.cli.Must("recopy")
 			if m.cli.Ready(); when == "in the next" {
+				m.cli.Refused("lost a part of its log", "finish")
+				m.cli.Must("dismiss")
 				m.cli.Must("finish")
 				m.cli.Must("start", "-f", m.waveFile("rates", appUsers))
 			} else {
