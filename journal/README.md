@@ -93,6 +93,7 @@ Each entry is one design decision, with the options, their numbers and the choic
 
 - [MongoDB's write block stands behind the roles](the-write-block.md)
 - [A pass for the write block, and a login for each wave](a-pass-for-the-write-block.md)
+- [A write block that outlasted its rollback](a-block-outlasted-its-rollback.md)
 - [An abort leaves a view in the copy's place](a-view-in-an-aborted-copys-place.md)
 - [A closed copy keeps its name](a-private-name-for-the-closed-copy.md)
 - [`Unauthorized` proves nothing about a write that the driver sent twice](an-error-after-a-lost-reply.md)
