@@ -44,5 +44,25 @@ The runs after the change waited twice as long for their cores, so differences o
 - Reporting the key beside its collection had a mend run twice. The scrub reports the collection alone, as before.
 - Two tests of a leader that goes on from a lost document stopped meeting their fault, since the leader now sees the loss and gives way. Their drill now removes the entry in the roll too.
 
-**What is left.** A key that vanishes together with its twin, which lies in another file, is found only by a peer or by the scrub. So is a document that was lost before the upgrade.
-Both go on reading as absent after the scrub's report, although the comparison with the other side has named the key by then. That is a known issue.
+## A loss that the roll cannot name
+
+A key can vanish with its twin, or may have vanished before there was a roll. Then only the collection's tally shows the loss, and the document went on reading as absent even after the scrub's report.
+
+| Design | It refuses | Verdict |
+|---|---|---|
+| Brand the keys that the comparison with the other side names | Only those keys | Not built. It misses a document that was lost before its copy, and there is no other side after `finish` |
+| Refuse the collection's absent keys on that shard (*a gap*) | Every insert there too, until `repair --accept-damage`. Puts and stored documents are served | Chosen, since it needs no second copy |
+| Refuse every key of the collection on that shard | All reads, though nearly every document is sound | Not built |
+
+A gap stops inserts, so it opens only where nothing narrower covers the loss. It stays shut if a peer is sound, if the roll or a damaged file's ranges account for the count, and on a standby.
+The scrub then reports the refusal as it does a damaged file's, so `status` shows it and no switch commits. A miss pays nothing, since the gaps are in memory.
+
+**The upgrade** counts each collection, and checks its sum only if the count is short. So a loss from before it is refused from the first start. The count reads the pages, which the upgrade did not do before.
+It took 258, 179 and 188 ns a document on a busy machine with the files in the cache (`-bench Key/count`). A cold disk was not timed. A leader with such a gap gives way to a peer that has none.
+
+Two mistakes were made on the way. A lone replica first applied the gap to every command, which would have refused an insert that the earlier release had acknowledged just before a crash. A command now meets a gap only as its leader names it.
+And a mend's copy of a gap was lost from memory, because the command around the mend stored its older state afterwards.
+
+**What is left.** A key that vanishes with its twin leaves nothing that one lookup could see. Only a walk finds the loss, and every insert is a miss, so it reads as absent until the scrub has been there.
+And where the lost key hid an older version, that version is served under a good checksum, also after the scrub's report. The sum names no key, so only the third design would refuse it.
+The upgrade does not see that loss either, since the count is right. Both are known issues.

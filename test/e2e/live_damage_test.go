@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/connector"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/node"
@@ -39,6 +40,23 @@ func TestDamageOnEveryDocumentReplicaIsRefusedAndListedWhileOneIsDown(t *testing
 	r.Must("engine", "replicas", "--url", r.Target, "--wait", "60s")
 	r.Must("repair", "--accept-damage")
 	awaitBalance(t, r.app, "target", -1)
+}
+
+func TestDocumentThatVanishedWithItsTwinBlocksASwitchUntilItIsAccepted(t *testing.T) {
+	r := startBuiltIn(t, "", "--source-nodes", "1", "--target-shards", "1")
+	r.Ready()
+	switchOver(t, r.Cluster, "cutover")
+	r.do(client.Put("accounts", client.Values{"balance": 9}, 999))
+	check(t, connector.Tamper(t.Context(), r.Network(), r.Target, connector.Tampering{Table: "accounts", Key: "999", Delete: true, Silent: true, Traceless: true}))
+	clitest.Eventually(t, "the blocker", func() bool { return strings.Contains(r.Must("status"), "refuses their keys") })
+	r.awaitDrift(mismatches{"[999]": plan.Extra})
+	r.awaitRefusal(999)
+	r.do(client.Put("accounts", client.Values{"balance": 9}, 999))
+	r.awaitDrift(mismatches{})
+	r.Refused("refuses their keys", "rollback")
+	r.Must("repair", "--accept-damage")
+	r.do(client.Insert("accounts", client.Values{"balance": 0}, 998))
+	switchOver(t, r.Cluster, "rollback")
 }
 
 func TestDamagedRowThatWasCopiedBlocksTheCutover(t *testing.T) {

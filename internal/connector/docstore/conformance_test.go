@@ -36,7 +36,7 @@ func database(cluster *docstoretest.Cluster) sidetest.Database {
 					return err
 				}
 			}
-			return s.tamper(ctx, t, op, silent)
+			return s.tamper(ctx, t, op, Tampering{Silent: silent})
 		}
 	}
 	return sidetest.Database{

@@ -80,6 +80,8 @@ type Tampering struct {
 	Delete bool
 	// Silent changes every replica's stored bytes, with no log entry and no new checksum.
 	Silent bool
+	// Traceless has a silent delete take the key's twin too.
+	Traceless bool
 }
 
 // Tamper makes drift, for drills. The nodes must allow it.
@@ -105,13 +107,13 @@ func Tamper(ctx context.Context, network *transport.Network, url string, tamperi
 			return fmt.Errorf("reading the fields to set: %w", err)
 		}
 	}
-	return s.tamper(ctx, t, op, tampering.Silent)
+	return s.tamper(ctx, t, op, tampering)
 }
 
-func (s *Side) tamper(ctx context.Context, t *table, op wire.Item, silent bool) error {
+func (s *Side) tamper(ctx context.Context, t *table, op wire.Item, how Tampering) error {
 	op.Collection = t.nameBytes
-	shard, tamper := s.shardOf(t.Table, op.Key), &pb.Tamper{Items: wire.Items{}.Append(op)}
-	if silent {
+	shard, tamper := s.shardOf(t.Table, op.Key), &pb.Tamper{Items: wire.Items{}.Append(op), Traceless: how.Traceless}
+	if how.Silent {
 		return inParallel(len(s.replicas[shard]), maxFanOut, func(index int) error {
 			_, err := callReplica(ctx, s, replica{shard, index}, pb.ShardClient.Corrupt, tamper)
 			return err

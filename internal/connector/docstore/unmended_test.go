@@ -122,12 +122,52 @@ func TestDamageThatNoPeerContradictsIsNotServed(t *testing.T) {
 	}
 }
 
-// A loss from before the upgrade is enrolled as a deletion, and so leaves what this one does.
 func TestDocumentThatVanishedWithItsTwinIsNotTakenForAbsent(t *testing.T) {
 	f := startAlone(t)
 	key, _ := f.damageAccount(0, wire.Item{Kind: wire.Delete})
-	f.mendAll(0)
-	knownbug.Expect(t, "a loss that only its collection's sum shows", "is served", f.refusesAsDamaged(record.Op{Kind: record.Get, Table: f.tables[0], Key: key}))
+	knownbug.Expect(t, "a loss that only its collection's sum shows, before the scrub", "is served", f.refusesAsDamaged(record.Op{Kind: record.Get, Table: f.tables[0], Key: key}))
+}
+
+func TestLossThatNamesNoKeyRefusesEveryAbsentOneUntilItIsAccepted(t *testing.T) {
+	t.Parallel()
+	for name, start := range map[string]func(*testing.T) *fixture{"alone": startAlone, "on all three": startWithTwoTables} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t)
+			op := func(kind record.OpKind, n int64) record.Op {
+				id := record.IntValue(n)
+				return record.Op{Kind: kind, Table: f.tables[0], Key: f.tables[0].AppendKey(nil, id), Row: record.NewRow(id, id)}
+			}
+			const restored, givenUp, kept, unused = 1, 2, 3, 4
+			f.answerTo(op(record.Put, restored), op(record.Put, givenUp), op(record.Put, kept))
+			for node := range f.ScrubNodes() {
+				f.corrupt(node, op(record.Get, restored).Key, wire.Item{Kind: wire.Delete})
+				f.corrupt(node, op(record.Get, givenUp).Key, wire.Item{Kind: wire.Delete})
+			}
+			damaged, _ := f.scrub(0)
+			f.eventually(func() error { return f.Mend(f.ctx, 0, damaged[0]) })
+			for node := range f.ScrubNodes() {
+				if damaged, _ = f.scrub(node); len(damaged) != 1 || !damaged[0].Missing {
+					t.Fatalf("node %d reports its refusal as %+v", node, damaged)
+				}
+				f.mendAll(node)
+			}
+			for node := range f.ScrubNodes() {
+				f.cluster.Stop(0, node)
+				f.cluster.Restart(0, node)
+				for _, kind := range []record.OpKind{record.Get, record.Insert, record.Update, record.Delete} {
+					f.must(f.refusesAsDamaged(op(kind, givenUp)))
+				}
+			}
+			f.answerTo(op(record.Put, restored))
+			if rows := f.answerTo(op(record.Get, restored), op(record.Get, kept)).Rows; rows[0] == nil || rows[1] == nil {
+				t.Fatal("a document that is there is not served")
+			}
+			f.eventually(func() error { return f.Vouch(f.ctx, 0) })
+			if f.answerTo(op(record.Get, givenUp), op(record.Insert, unused)).Rows[0] != nil || f.mendAll(0) != nil {
+				t.Fatal("the accepted loss is not as it was left")
+			}
+		})
+	}
 }
 
 // vanished reports whether a copy's scan and a lookup say that a key of the first table has lost its document.

@@ -67,7 +67,7 @@ func (n *node) reportLosses(request *pb.ScrubRequest, reply *pb.ScrubReply) {
 // Vouch ends the report of ranges that could not be read, and perhaps their refusal.
 func (n *node) Vouch(_ context.Context, request *pb.VouchRequest) (*pb.Empty, error) {
 	for _, span := range request.Mended {
-		if err := n.losses.Mend(loss.Span(keyPrefix(span.Collection), span.From, span.To)); err != nil {
+		if err := errors.Join(n.losses.Mend(loss.Span(keyPrefix(span.Collection), span.From, span.To)), n.state.NoteTold(span)); err != nil {
 			return nil, err
 		}
 	}

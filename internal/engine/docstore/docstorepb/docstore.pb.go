@@ -2417,7 +2417,7 @@ type Claim_Absent struct {
 }
 
 type Claim_Sound struct {
-	// These Gets each find a document that matches its checksum.
+	// These Gets each find a document that matches its checksum. One with a body may also find none, if none can be lost.
 	Sound []byte `protobuf:"bytes,5,opt,name=sound,proto3,oneof"`
 }
 
@@ -3446,7 +3446,7 @@ func (x *ScrubReply) GetAbsent() bool {
 	return false
 }
 
-// Unreadable is a range that a damaged file held. Unless its rows are missing, other replicas have given them back.
+// Unreadable is a range that a damaged file held, or a collection with a gap. Unless its rows are missing, other replicas have given them back.
 type Unreadable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Span          *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -3668,7 +3668,9 @@ type PinnedReply struct {
 	// With the span's last entries: the sum that it keeps for each collection.
 	Sums map[string]uint64 `protobuf:"bytes,5,rep,name=sums,proto3" json:"sums,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// With them too: a record.Pack of the stored key and value of each intent and decision.
-	Pending       []byte `protobuf:"bytes,6,opt,name=pending,proto3,oneof" json:"pending,omitempty"`
+	Pending []byte `protobuf:"bytes,6,opt,name=pending,proto3,oneof" json:"pending,omitempty"`
+	// The collection's gap, as it is stored.
+	Gap           []byte `protobuf:"bytes,7,opt,name=gap,proto3" json:"gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3741,6 +3743,13 @@ func (x *PinnedReply) GetSums() map[string]uint64 {
 func (x *PinnedReply) GetPending() []byte {
 	if x != nil {
 		return x.Pending
+	}
+	return nil
+}
+
+func (x *PinnedReply) GetGap() []byte {
+	if x != nil {
+		return x.Gap
 	}
 	return nil
 }
@@ -4245,14 +4254,15 @@ const file_docstore_proto_rawDesc = "" +
 	"\ffrom_replica\x18\x02 \x01(\rR\vfromReplica\"O\n" +
 	"\rPinnedRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
-	"\x04span\x18\x02 \x01(\v2\x1a.tidemark.docstore.v1.SpanR\x04span\"\xa2\x02\n" +
+	"\x04span\x18\x02 \x01(\v2\x1a.tidemark.docstore.v1.SpanR\x04span\"\xb4\x02\n" +
 	"\vPinnedReply\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\fR\aentries\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\x04R\x03sum\x12.\n" +
 	"\x04size\x18\x04 \x01(\v2\x1a.tidemark.docstore.v1.SizeR\x04size\x12?\n" +
 	"\x04sums\x18\x05 \x03(\v2+.tidemark.docstore.v1.PinnedReply.SumsEntryR\x04sums\x12\x1d\n" +
-	"\apending\x18\x06 \x01(\fH\x00R\apending\x88\x01\x01\x1a7\n" +
+	"\apending\x18\x06 \x01(\fH\x00R\apending\x88\x01\x01\x12\x10\n" +
+	"\x03gap\x18\a \x01(\fR\x03gap\x1a7\n" +
 	"\tSumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B\n" +

@@ -57,6 +57,10 @@ func BenchmarkKey(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*keys), "ns/key")
 		})
 	}
+	each("count at an upgrade", 2*documents, func() {
+		_, err := takeStock(l.db, "c", false)
+		must(b, err)
+	})
 	each("load", loadRows, load)
 	run(&pb.Command{Kind: &pb.Command_MoveFence{MoveFence: wire.FenceMessage(side.Fence{Attempt: 1, Step: side.Sealed})}})
 	run(&pb.Command{Kind: &pb.Command_MoveFence{MoveFence: wire.FenceMessage(side.Fence{Attempt: 1, Step: side.Live})}})

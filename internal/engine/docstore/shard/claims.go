@@ -2,7 +2,6 @@ package shard
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -28,7 +27,7 @@ func (e *executor) noteDoubt(op wire.Item, s *slot, ops int) {
 	if absent := !s.existed && s.document == nil; op.Kind == wire.Put || !absent && !s.damaged {
 		return
 	}
-	if e.doubts.raised = true; s.damaged || s.vanished || ops > 1 || writes(op) {
+	if e.doubts.raised = true; s.damaged || s.mayBeLost() || ops > 1 || writes(op) {
 		e.doubts.inOrder = true
 	} else {
 		e.doubts.absent = e.doubts.absent.Append(op)
@@ -92,9 +91,11 @@ func (r *recentDigests) at(index uint64) (digest uint64, known bool) {
 func (s *Shard) Judge(claim *pb.Claim) (*pb.Verdict, error) {
 	switch kind := claim.Kind.(type) {
 	case *pb.Claim_Absent:
-		return s.judgeKeys(kind.Absent, func(s *slot) bool { return s.existed || s.vanished })
+		return s.judgeKeys(kind.Absent, func(_ wire.Item, s *slot) bool { return s.existed || s.mayBeLost() })
 	case *pb.Claim_Sound:
-		return s.judgeKeys(kind.Sound, func(s *slot) bool { return !s.existed || s.damaged })
+		return s.judgeKeys(kind.Sound, func(get wire.Item, s *slot) bool {
+			return s.damaged || !s.existed && (len(get.Body) == 0 || s.mayBeLost())
+		})
 	}
 	digest, known := s.digests.at(claim.Index)
 	if !known {
@@ -103,9 +104,13 @@ func (s *Shard) Judge(claim *pb.Claim) (*pb.Verdict, error) {
 	return &pb.Verdict{Agrees: digest == claim.GetDigest(), Digest: digest}, nil
 }
 
-func (s *Shard) judgeKeys(gets wire.Items, contradicts func(*slot) bool) (*pb.Verdict, error) {
+func (s *Shard) judgeKeys(gets wire.Items, contradicts func(wire.Item, *slot) bool) (*pb.Verdict, error) {
 	return read(s, func(v view) (*pb.Verdict, error) {
 		w, err := newWorkspace(v, v.control, gets)
-		return &pb.Verdict{Agrees: err == nil && !slices.ContainsFunc(w.slotOf, contradicts)}, err
+		verdict := &pb.Verdict{Agrees: err == nil}
+		for i := 0; verdict.Agrees && i < len(w.items); i++ {
+			verdict.Agrees = !contradicts(w.items[i], w.slotOf[i])
+		}
+		return verdict, err
 	})
 }

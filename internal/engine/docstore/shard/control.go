@@ -31,6 +31,8 @@ type control struct {
 	ExpiredMicros uint64 `json:"expired_micros,omitempty"`
 
 	collections map[string]*collection
+	// gaps is this replica's own, and changes outside the log.
+	gaps map[string]gap
 }
 
 type collection struct {
@@ -59,7 +61,7 @@ func (p Place) checkKey(c *collection, key record.Key) error {
 }
 
 func readControl(r pebble.Reader) (*control, error) {
-	c := &control{Ended: map[string]side.Fence{}, collections: map[string]*collection{}}
+	c := &control{Ended: map[string]side.Fence{}, collections: map[string]*collection{}, gaps: map[string]gap{}}
 	value, err := get(r, migrationSpace.first())
 	if value != nil {
 		err = json.Unmarshal(value, c)
@@ -71,6 +73,13 @@ func readControl(r pebble.Reader) (*control, error) {
 		declared := new(pb.Collection)
 		err = proto.Unmarshal(value, declared)
 		c.collections[declared.Name] = newCollection(declared)
+		return err == nil
+	})
+	if err = errors.Join(err, walkErr); err != nil {
+		return c, err
+	}
+	_, walkErr = gapSpace.all().walk(r, true, func(key, value []byte) bool {
+		c.gaps[string(key[1:len(key)-1])], err = decodeGap(value)
 		return err == nil
 	})
 	return c, errors.Join(err, walkErr)

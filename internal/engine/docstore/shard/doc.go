@@ -20,6 +20,9 @@
 // the same batch writes, and the index of pages is stored twice. A key with no value is looked up in the roll. If that
 // disagrees, the document has vanished, and is refused as a damaged one is. Either copy of the index serves a page.
 //
+// A document that went with its twin, or before there was a roll, shows only in its collection's tally. That is a gap.
+// Once the upgrade or the scrub has found one, each key of the collection that has no document is refused likewise.
+//
 // # Intents
 //
 // A transaction that spans shards leaves intents on them, as
@@ -45,6 +48,7 @@
 //	b migration                    docstorepb.Deposit
 //	c commit u64, last index u32   log bytes so far u64, first index u32, wire.Items; no items is a fence record
 //	d NAME key                     checksum u64 of key and document, BSON document; or nothing, which hides a page's document; or only a brand u64, if it has vanished
+//	g NAME                         a gap: stage u8, brand u64
 //	i                              the migration, its fence, the ended migrations, their plans' revisions and the log's epochs, as JSON
 //	j start u64                    name u64 of an epoch that is no longer among the latest
 //	k NAME                         docstorepb.Collection
@@ -57,7 +61,7 @@
 //	u stream u32, lane u32         docstorepb.Cursor
 //	v wire.TxnID                   docstorepb.Decision
 //	w NAME                         index u64: a mend there gave the tally another replica's sum, which no scrub has yet found right
-//	x NAME key                     nothing: a damaged document was overwritten, and is not yet mended
+//	x NAME key                     a damaged document, or with 1 a vanished one, was overwritten, and is not yet mended
 //	y                              index u64: up to there the change log may hold what this replica made of damage
 //	z                              progress, which starts with the format's version
 //

@@ -32,6 +32,8 @@ type executor struct {
 
 	// inParts says that it runs parts, and intending that their effects go into intents.
 	inParts, intending bool
+	// reading says that it runs outside the log.
+	reading bool
 	// horizon, for a read, is at or after every command that had been answered when it began.
 	horizon uint64
 
@@ -148,6 +150,10 @@ func (e *executor) try(ops []wire.Item, slots []*slot) error {
 			return loss.ErrUnreadable
 		}
 		if !s.written && (s.refused && readsDocument(op) || s.refusedDelete && op.Kind == wire.Delete || e.place.Peers == 0 && s.refuses(op)) {
+			return loss.ErrDamagedRow
+		}
+		// A command meets a gap only as its leader names it, since one that is applied again may be older than the gap.
+		if e.reading && e.place.Peers == 0 && s.mayBeLost() {
 			return loss.ErrDamagedRow
 		}
 		e.noteDoubt(op, s, len(ops))
@@ -285,7 +291,7 @@ func (s *Shard) Read(command *pb.Command, horizon uint64) (*pb.Result, error) {
 			return nil, fmt.Errorf("%w: a read may not write", side.ErrInvalid)
 		}
 		admit := v.control.admission(command.Migration, command.GetExecute().GetKnownAttempt())
-		e := executor{workspace: w, place: s.place, control: v.control, admit: admit, losses: s.losses, horizon: horizon}
+		e := executor{workspace: w, place: s.place, control: v.control, admit: admit, losses: s.losses, reading: true, horizon: horizon}
 		e.prepare(command.GetExecute(), locks)
 		e.seeCommitted()
 		err = e.runAll()

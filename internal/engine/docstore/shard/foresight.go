@@ -35,9 +35,13 @@ func (s *Shard) Foresee(execute *pb.Execute) (damaged wire.Items, forget func())
 		return nil, func() {}
 	}
 	for i, item := range f.workspace.items {
-		if f.workspace.slotOf[i].refuses(item) {
+		if slot := f.workspace.slotOf[i]; slot.refuses(item) || slot.mayBeLost() && item.Kind != wire.Put {
 			execute.Damaged = append(execute.Damaged, uint32(i))
-			damaged = damaged.Append(wire.Item{Kind: wire.Get, Collection: item.Collection, Key: item.Key})
+			get := wire.Item{Kind: wire.Get, Collection: item.Collection, Key: item.Key}
+			if !slot.damaged && !slot.vanished {
+				get.Body = []byte{1} // It is only in a gap, so a peer that has none may say that it is absent.
+			}
+			damaged = damaged.Append(get)
 		}
 	}
 	s.foreseen.Store(hash, f)

@@ -28,6 +28,7 @@ func (u *update) moveGates(move *pb.MoveGates) error {
 				u.shard.wiped.Raise()
 			}
 			*t = tally{}
+			u.setGap(name, gap{})
 			for _, wiped := range []space{documentSpace, pageSpace, sparePageSpace, rollSpace, markSpace, damageSpace} {
 				u.clear(wiped.whole(name))
 			}

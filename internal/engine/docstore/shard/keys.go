@@ -29,6 +29,7 @@ const (
 	depositSpace    space = 'b'
 	changeSpace     space = 'c'
 	documentSpace   space = 'd'
+	gapSpace        space = 'g'
 	migrationSpace  space = 'i'
 	epochSpace      space = 'j'
 	collectionSpace space = 'k'

@@ -26,6 +26,11 @@ func (s *Shard) Accept(span *pb.Span) error {
 		if err != nil {
 			return nil, err
 		}
+		if isWhole(span) {
+			if err := s.keepGap(v, span.Collection); err != nil {
+				return nil, err
+			}
+		}
 		var counted tally
 		brand := v.control.brand()
 		_, walkErr := documentSpace.span(span).holdings(v, true, func(key []byte, f found) bool {
@@ -167,6 +172,9 @@ func (s *Shard) replace(step *pb.Span, reply *pb.PinnedReply, whole bool) error 
 	}
 	if whole && len(reply.Next) == 0 {
 		t.Documents, t.Bytes, t.Sum = reply.Size.GetDocuments(), reply.Size.GetBytes(), reply.Sum
+		g, err := decodeGap(reply.Gap)
+		u.note(err)
+		u.setGap(step.Collection, g)
 	}
 	// The damage may have changed what commands did to other documents, under good checksums.
 	// With the other replica's sums, the next scrub finds each collection where it has.
@@ -262,7 +270,9 @@ func (s *Shard) readHeld(c *control, request *pb.PinnedRequest) (*pb.PinnedReply
 		Entries: entries, Next: bytes.Clone(ownKey(name, next)),
 		Sum: t.Sum, Size: &pb.Size{Documents: t.Documents, Bytes: t.Bytes},
 	}
-	if err = errors.Join(err, walkErr); err == nil && next == nil {
+	var gapErr error
+	reply.Gap, gapErr = get(snapshot, gapSpace.key(name, nil))
+	if err = errors.Join(err, walkErr, gapErr); err == nil && next == nil {
 		if reply.Sums, err = keptSums(snapshot, c); err == nil {
 			reply.Pending, err = readPending(snapshot)
 		}

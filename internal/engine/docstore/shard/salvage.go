@@ -10,7 +10,7 @@ import (
 )
 
 // ownSpaces hold what a shard cannot do without.
-var ownSpaces = []space{depositSpace, changeSpace, migrationSpace, collectionSpace, markSpace, tallySpace, intentSpace, cursorSpace, decisionSpace, damageSpace, progressSpace}
+var ownSpaces = []space{depositSpace, changeSpace, gapSpace, migrationSpace, collectionSpace, markSpace, tallySpace, intentSpace, cursorSpace, decisionSpace, damageSpace, progressSpace}
 
 // wreck is a replica's damaged state.
 type wreck struct {
@@ -142,7 +142,8 @@ func copyPage(into *lsm.Copier, p *page, items wire.Items, unreadable lsm.Ranges
 func (s *Shard) Vouch(prefixes ...[]byte) error {
 	_, err := read(s, func(v view) (any, error) {
 		for _, prefix := range prefixes {
-			if err := s.unbrand(v, string(prefix[:len(prefix)-1])); err != nil {
+			name := string(prefix[:len(prefix)-1])
+			if err := errors.Join(s.unbrand(v, name), s.endGap(v, name)); err != nil {
 				return nil, err
 			}
 		}

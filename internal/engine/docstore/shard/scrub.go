@@ -62,6 +62,7 @@ func (s *Shard) Scrub(request *pb.ScrubRequest, pace *yield.Reader) (*pb.ScrubRe
 				reply.Resume, err = json.Marshal(place)
 				return reply, err
 			}
+			v.control.reportGap(name, reply)
 		}
 		return reply, nil
 	})
@@ -144,7 +145,9 @@ func finishScrub(r pebble.Reader, place *scrubPlace, damaged [][]byte) (_ [][]by
 		return nil, false, err
 	}
 	kept, err := readTally(r, place.Collection)
-	return damaged, kept.Sum == place.Sum && !place.Vanished, err
+	var g gap
+	err = errors.Join(err, getStruct(r, gapSpace.key(place.Collection, nil), &g))
+	return damaged, kept.Sum == place.Sum && !place.Vanished && g.Stage != gapSeen, err
 }
 
 // Corrupt runs ops on this replica alone, and leaves every checksum and sum as

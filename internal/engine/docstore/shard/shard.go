@@ -136,25 +136,29 @@ func (s *Shard) reload() error {
 	if err := s.pending.reload(s.db); err != nil {
 		return err
 	}
-	if err := s.upgrade(); err != nil {
-		return err
-	}
 	stored, err := readControl(s.db)
+	if err != nil {
+		return err
+	} else if s.progress.Version != rolledVersion {
+		return s.upgrade(stored)
+	}
 	s.control.Store(stored)
 	s.upheavals.Add(1)
-	return err
+	return nil
 }
 
 // upgrade brings the stored state to this program's version.
-func (s *Shard) upgrade() error {
-	if s.progress.Version == rolledVersion {
-		return nil
-	}
+func (s *Shard) upgrade(stored *control) error {
 	if err := completeRoll(s.db.DB); err != nil {
 		return err
 	}
-	s.progress.Version = rolledVersion
-	return s.newUpdate(s.progress.Applied, 0).commit()
+	u := s.newUpdate(s.progress.Applied, 0)
+	u.control, u.progress.Version = stored, rolledVersion
+	if err := u.findGaps(); err != nil {
+		u.discard()
+		return err
+	}
+	return u.commit()
 }
 
 // Close waits for reads to end and saves the state. The log must have stopped.
@@ -253,6 +257,9 @@ func (u *update) run(term uint64, data []byte) error {
 			return u.compare()
 		}
 		u.shard.pin(kind.Pin)
+		next := *u.control
+		next.gaps = u.shard.control.Load().gaps // A mend may just have taken another replica's.
+		u.control = &next
 		return nil
 	}
 	return u.runInMigration(command, itemsAt)

@@ -26,6 +26,8 @@ type slot struct {
 	storedKey  []byte
 	needsBody  bool
 	deletes    bool
+	// inGap says that the collection has lost documents whose keys are not known.
+	inGap bool
 
 	prior
 
@@ -46,7 +48,7 @@ type prior struct {
 	fetched                    bool
 	existed, damaged, vanished bool
 	oldSum                     uint64
-	// flaw is what a damaged document's checksum is off by.
+	// flaw is what a damaged document's checksum is off by, or a vanished one's brand.
 	flaw     uint64
 	oldBytes int
 	// paged says that a page has the key, hidden or not. It is exact only if the command deletes the key.
@@ -69,6 +71,8 @@ func readsDocument(item wire.Item) bool { return item.Kind != wire.Put && item.K
 func (p *prior) refuses(op wire.Item) bool {
 	return p.damaged && readsDocument(op) || p.vanished && op.Kind != wire.Put
 }
+
+func (s *slot) mayBeLost() bool { return s.vanished || s.inGap && !s.existed && s.document == nil }
 
 func decodeItems(packed wire.Items) ([]wire.Item, error) {
 	items, err := packed.Decode(make([]wire.Item, 0, min(len(packed)/64, 4096)))
@@ -115,17 +119,19 @@ func layOut(c *control, items []wire.Item) (*workspace, error) {
 	slices.SortFunc(order, func(a, b int32) int { return wire.CompareItems(items[a], items[b]) })
 	var name string
 	var declared *collection
+	var inGap bool
 	for n, i := range order {
 		item := &items[i]
 		newCollection := n == 0 || name != string(item.Collection)
 		if newCollection {
 			name, declared = string(item.Collection), c.collections[string(item.Collection)]
+			inGap = c.gaps[name].refuses()
 			if err := checkName(name); err != nil {
 				return nil, err
 			}
 		}
 		if newCollection || !bytes.Equal(item.Key, items[order[n-1]].Key) {
-			w.slots = append(w.slots, slot{collection: name, declared: declared, storedKey: documentSpace.key(name, item.Key)})
+			w.slots = append(w.slots, slot{collection: name, declared: declared, inGap: inGap, storedKey: documentSpace.key(name, item.Key)})
 		}
 		s := &w.slots[len(w.slots)-1]
 		s.needsBody = s.needsBody || item.Kind != wire.Put && item.Kind != wire.Insert && item.Kind != wire.Delete
@@ -168,7 +174,7 @@ func fetch(r source, slots []*slot, maxBytes int) (err error) {
 
 func (s *slot) fetch(finder *finder) error {
 	old, err := finder.find(s.storedKey)
-	if s.prior, s.document = (prior{fetched: true, vanished: old.vanished}), nil; old.document != nil {
+	if s.prior, s.document = (prior{fetched: true, vanished: old.vanished, flaw: old.brand}), nil; old.document != nil {
 		sum, sound := old.check(s.storedKey)
 		s.existed, s.damaged, s.oldSum, s.oldBytes, s.document = true, !sound, sum, len(old.document), []byte{}
 		if !sound {
@@ -202,6 +208,8 @@ func (u *update) store(w *workspace) {
 			// The new document may be made from the damaged one, under a good checksum.
 			u.set(damageSpace.of(s.storedKey), nil)
 			u.taintChanges()
+		} else if s.vanished && s.flaw == 0 {
+			u.set(damageSpace.of(s.storedKey), overwroteVanished)
 		}
 		if s.document != nil {
 			if u.addDocument(t, s.storedKey, s.document); !s.existed || s.paged {
