@@ -126,6 +126,13 @@ func (e *executor) blocked(op wire.Item, l lock, ops int) bool {
 	return l.written || writes(op) || e.intending
 }
 
+// meetsDamage goes by the leader's word, and in a lone replica by its own state too. But a command
+// meets a gap only as its leader names it, since one that is applied again may be older than the gap.
+func (e *executor) meetsDamage(op wire.Item, s *slot) bool {
+	named := s.refused && readsDocument(op) || s.refusedDelete && op.Kind == wire.Delete
+	return !s.written && (named || e.place.Peers == 0 && (s.refuses(op) || e.reading && s.mayBeLost()))
+}
+
 // try runs one transaction. Every error is a refusal.
 func (e *executor) try(ops []wire.Item, slots []*slot) error {
 	e.before, e.after = e.before[:0], e.after[:0]
@@ -149,11 +156,7 @@ func (e *executor) try(ops []wire.Item, slots []*slot) error {
 			e.metLoss = true
 			return loss.ErrUnreadable
 		}
-		if !s.written && (s.refused && readsDocument(op) || s.refusedDelete && op.Kind == wire.Delete || e.place.Peers == 0 && s.refuses(op)) {
-			return loss.ErrDamagedRow
-		}
-		// A command meets a gap only as its leader names it, since one that is applied again may be older than the gap.
-		if e.reading && e.place.Peers == 0 && s.mayBeLost() {
+		if e.meetsDamage(op, s) {
 			return loss.ErrDamagedRow
 		}
 		e.noteDoubt(op, s, len(ops))

@@ -117,11 +117,12 @@ func (u *update) findGaps() error {
 		if err == nil && k.short > 0 {
 			k, err = takeStock(s.db, name, true)
 		}
-		if errors.Is(err, lsm.ErrDamaged) {
+		switch {
+		case errors.Is(err, lsm.ErrDamaged):
 			s.db.fault.Store(nil)
-		} else if err != nil {
+		case err != nil:
 			return err
-		} else if k.hasGap() {
+		case k.hasGap():
 			u.setGap(name, gap{Stage: gapSeen})
 		}
 	}
