@@ -27,7 +27,7 @@ Each is one run on a busy machine, and the client sent a call every 2 ms. By tho
 
 ## The prototype
 
-The branch `private-names` has it. The plan says whether the names are private, so a revision stops replay under the old ones, and the keeper then trades them. `Store.NameOf` alone knows what a collection is called, and the catalog and the log give public names.
+Commit 89845c66 has it. The plan says whether the names are private, so a revision stops replay under the old ones, and the keeper then trades them. `Store.NameOf` alone knows what a collection is called, and the catalog and the log give public names.
 A cutover first brings the names back, and they are hidden again 20 s after a rollback. A migration of one table went through two cutovers, two rollbacks and an abort, on a replica set and on shards. Each `cutover` took 0.6 to 1.4 s with its trade.
 
 Of 22 end-to-end tests, every thirtieth of 647, 18 passed unchanged. Three use the copy under its public name as an administrator, for a write, its indexes or its sharding, as the manual lets an operator do. One met a bug of the prototype's.

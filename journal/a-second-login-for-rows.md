@@ -1,6 +1,6 @@
 # A second login for the work on rows
 
-**Problem.** [A table's owner can have a function run with Tidemark's rights](an-owners-function-ran-as-tidemark.md), and the confinement that narrows this makes and drops a function and a view for each batch. Both are still so. This entry says why no refusal ends the first, and how far a second login has got on the branch `logins`.
+**Problem.** [A table's owner can have a function run with Tidemark's rights](an-owners-function-ran-as-tidemark.md), and the confinement that narrows this makes and drops a function and a view for each batch. Both are still so. This entry says why no refusal ends the first, and how far a second login has got on Commit 56d16ec2.
 
 ## A refusal would not end it
 

@@ -17,7 +17,7 @@ A table whose rows PostgreSQL got first can no longer join by the same rows bein
 
 **A collection that has the name** keeps it. Taking an empty one away would need a rename on a live side, which could catch the application's first write. But the collection is the evidence that was lacking, since a backup has none. So the route is refused in that case, for as long as it lasts.
 
-**Still open** are the 3 s before the leader's look, and a table that is made after `finish`. The hold of a new check was built for new tables too (branch `last-held-tables`): the commit waits until the view is there. It was run once on a replica set, on a busy machine.
+**Still open** are the 3 s before the leader's look, and a table that is made after `finish`. The hold of a new check was built for new tables too (commit e0be78ba): the commit waits until the view is there. It was run once on a replica set, on a busy machine.
 
 | Design | Outcome |
 |---|---|
