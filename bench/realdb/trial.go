@@ -60,7 +60,11 @@ func (r *rig) withTarget(ctx context.Context, data dataset, report func(result),
 	defer func(ctx context.Context) { err = errors.Join(err, t.clear(ctx)) }(context.WithoutCancel(ctx))
 	ctx, cancel := context.WithTimeout(ctx, r.limit+2*stretches*r.duration)
 	defer cancel()
-	if err := t.command(ctx, t.documents, "createUser", r.name, "pwd", r.password, "roles", bson.A{"readWrite"}); err != nil {
+	if err := errors.Join(
+		t.command(ctx, t.documents, "createRole", "gated", "roles", bson.A{}, "privileges", bson.A{}),
+		t.command(ctx, t.documents, "createRole", "tidemark_grants.gated", "roles", bson.A{"readWrite"}, "privileges", bson.A{}),
+		t.command(ctx, t.documents, "createUser", r.name, "pwd", r.password, "roles", bson.A{"gated"}),
+	); err != nil {
 		return err
 	}
 	_, err = r.admin.Exec(ctx, "CHECKPOINT")

@@ -13,9 +13,16 @@ import (
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
+// gatedDatabase has the users of docs/mongodb.md.
+func gatedDatabase(t *testing.T) *mongotest.Database {
+	d := mongotest.New(t, mongotest.Options{}).Database(t)
+	must(t, d.GateAppUser(t.Context()))
+	return d
+}
+
 func TestOneCheckGivesEveryFix(t *testing.T) {
 	t.Parallel()
-	pg, target := pgtest.New(t), mongotest.New(t, mongotest.Options{}).Database(t)
+	pg, target := pgtest.New(t), gatedDatabase(t)
 	pg.MustExec(t, pgtest.Admin, `CREATE ROLE newcomer LOGIN PASSWORD '`+pgtest.Password+`'; CREATE ROLE other;
 		CREATE SCHEMA "Odd name" AUTHORIZATION other;
 		CREATE TABLE "Odd name".keyless (n int); ALTER TABLE "Odd name".keyless OWNER TO other`)
@@ -44,7 +51,7 @@ func TestOneCheckGivesEveryFix(t *testing.T) {
 
 func TestCheckWarnsOfWhatStaysBehind(t *testing.T) {
 	t.Parallel()
-	pg, target := pgtest.New(t), mongotest.New(t, mongotest.Options{}).Database(t)
+	pg, target := pgtest.New(t), gatedDatabase(t)
 	pg.MustExec(t, pgtest.App, `CREATE SEQUENCE numbers;
 		CREATE TABLE people (id serial PRIMARY KEY, email text, tags text[], bio text);
 		CREATE UNIQUE INDEX one_email ON people (lower(email));

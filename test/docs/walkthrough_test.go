@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/budget"
 	"github.com/tidemark/tidemark/internal/tool/testbed/evidence"
-	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/prereq"
 )
@@ -23,7 +22,7 @@ func TestWalkthrough(t *testing.T) {
 	budget.Admit(t, 2)
 	pg := pgtest.New(t)
 	pg.MustExec(t, pgtest.Admin, "DROP SCHEMA _tidemarkadmin CASCADE; DROP OWNED BY "+pgtest.Migrator+"; DROP ROLE "+pgtest.Migrator)
-	target, err := url.Parse(mongotest.New(t, mongotest.Options{}).Database(t).MigratorURL)
+	target, err := url.Parse(gatedDatabase(t).MigratorURL)
 	must(t, err)
 	source, err := url.Parse(pg.URL(pgtest.App))
 	must(t, err)

@@ -67,6 +67,9 @@ func useEtcd(c *local.Cluster) ([]*pair.EtcdMember, error) {
 // onDatabases runs the drill on PostgreSQL and MongoDB.
 func onDatabases(ctx context.Context, o options, binary, dir string) error {
 	p, err := pair.Start(ctx, o.shards, o.members, o.sole)
+	if err == nil {
+		err = p.GateAppUser(ctx)
+	}
 	if err == nil && o.standby {
 		err = p.AddStandby(ctx)
 	}
@@ -77,8 +80,9 @@ func onDatabases(ctx context.Context, o options, binary, dir string) error {
 	if err != nil {
 		return err
 	}
-	if op.sides = p.Sides(); o.embedded {
-		op.sides = p.Sides(load.CoinsRule) + load.CoinsFile
+	const ungated = "ungated_roles" // The writer whom the file does not name has readWrite, so both ways of fencing meet the faults.
+	if op.sides = p.Sides(ungated); o.embedded {
+		op.sides = p.Sides(ungated, load.CoinsRule) + load.CoinsFile
 	}
 	var etcd []*pair.EtcdMember
 	if o.etcd {

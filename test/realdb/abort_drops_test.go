@@ -1,14 +1,11 @@
 package realdb
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
-
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestAbortKeepsTheRowsThatDifferAndDropsTheCopy(t *testing.T) {
@@ -109,20 +106,20 @@ func TestAbortUnderARecordThatIsBehindKeepsTheCopy(t *testing.T) {
 }
 
 func TestApplicationCannotReadACopyThatAnAbortHasKept(t *testing.T) {
-	m := migrate(t, setup{schema: acct})
+	m := migrate(t, setup{gated: true, schema: acct})
 	m.cli.Ready()
 	m.abortWithoutTarget()
 	m.restartMongo(m.mongo.Sets[0])
 	m.awaitHistory("cleaned up the target")
 	names, err := m.admin.ListCollectionNames(t.Context(), bson.M{"type": "collection", "name": bson.M{"$regex": "acct"}})
 	m.ok(err)
-	var verdict error
-	for _, name := range names {
-		if m.app.Collection(name).FindOne(t.Context(), bson.M{}).Err() == nil {
-			verdict = errors.New("the copy was read")
-		}
+	if len(names) != 1 {
+		t.Fatalf("the copies are %q", names)
 	}
-	knownbug.Expect(t, "a user with rights to the whole database reads a copy that an abort could not drop", "was read", verdict)
+	m.wantDocuments(1000, names[0], bson.M{})
+	if _, err := m.app.Collection(names[0]).CountDocuments(t.Context(), bson.M{}); err == nil || !strings.Contains(err.Error(), "Unauthorized") {
+		t.Errorf("a read of the copy gave %v", err)
+	}
 }
 
 func TestAbortKeepsARowThatTheSourceLostUnnoticed(t *testing.T) {

@@ -75,7 +75,7 @@ mapping:
 }
 
 func TestInitProposesEmbeddingsThatWorkWhenUncommented(t *testing.T) {
-	m := prepare(t, setup{schema: `
+	m := prepare(t, setup{gated: true, schema: `
 		CREATE TABLE units (code text PRIMARY KEY);
 		CREATE TABLE clients (id int PRIMARY KEY);
 		CREATE TABLE orders (id int PRIMARY KEY, client int NOT NULL REFERENCES clients);

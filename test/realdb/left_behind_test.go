@@ -18,7 +18,7 @@ func TestForeignWriteToATableThatNoLongerFitsGoesOnRecord(t *testing.T) {
 }
 
 func TestLargeObjectsStayBehindOnlyIfTheyAreNamed(t *testing.T) {
-	m := prepare(t, setup{schema: `CREATE DOMAIN scan AS oid;
+	m := prepare(t, setup{gated: true, schema: `CREATE DOMAIN scan AS oid;
 		CREATE TABLE doc (id int PRIMARY KEY, body oid, pages scan[], hidden oid);
 		INSERT INTO doc VALUES (1, lo_from_bytea(0, 'contract'), NULL, NULL);`,
 		file: "mapping: {doc: {columns: {hidden: {exclude: true}}}}",

@@ -13,7 +13,7 @@ import (
 
 func TestExcludedColumnsNeverReachTheTargetAndSurviveTheWayBack(t *testing.T) {
 	// The rows of firm are replaced by a delete and an insert, and those of person in place.
-	m := prepare(t, setup{mongo: mongotest.Options{Shards: 2}, schema: `
+	m := prepare(t, setup{gated: true, mongo: mongotest.Options{Shards: 2}, schema: `
 		CREATE TABLE person (id int PRIMARY KEY, tax text NOT NULL, name text, kind text CHECK (kind IS NULL OR tax <> 'none'));
 		ALTER TABLE person ALTER tax SET STORAGE EXTERNAL;
 		CREATE TABLE firm (id int PRIMARY KEY, name text UNIQUE, vat text UNIQUE, fee numeric(5, 2) DEFAULT 1, seen tstzrange,

@@ -21,7 +21,7 @@ const hiddenSequences = `
 
 func TestSequenceWhoseNumberIsHiddenIsRefusedUntilAccepted(t *testing.T) {
 	const mapping = "mapping: {line: {columns: {secret: {exclude: true}}}}\n"
-	m := prepare(t, setup{schema: hiddenSequences, file: mapping})
+	m := prepare(t, setup{gated: true, schema: hiddenSequences, file: mapping})
 	m.cli.Refused("accept_lost: [line.token, line.code, line.code.default, line.n.default, line.ref.default, line.token.default]", "start", "-f", m.file())
 	m.fileLines = mapping + "accept_lost: [line.token]"
 	m.cli.Refused("line.code hides", "start", "-f", m.file())

@@ -42,6 +42,8 @@ type setup struct {
 	file string
 	// busy says that several clients will write as fast as they can, or that the copy is heavy.
 	busy bool
+	// gated gives the application a gated role on MongoDB. It otherwise has readWrite, and every file accepts that risk.
+	gated bool
 }
 
 // migration is two databases, a cluster, and the test that judges them.
@@ -78,7 +80,11 @@ func prepareNow(t *testing.T, s setup) *migration {
 	m.sql(s.schema)
 	m.cli = clitest.Up(t, slices.Concat([]string{"--source-nodes", "0", "--target-shards", "0", "--workers", "2", "--gateways", "1"}, s.up)...)
 	m.mongo = awaitMongo()
-	m.target = m.mongo.Database(t)
+	if m.target = m.mongo.Database(t); s.gated {
+		m.ok(m.target.GateAppUser(t.Context()))
+	} else {
+		m.cli.Accepts = []string{"ungated_roles"}
+	}
 	m.sourceURL, m.targetURL = m.pg.URL(pgtest.Migrator), m.target.MigratorURL
 	m.app, m.admin = m.connect(m.target.AppURL), m.connect(m.target.AdminURL)
 	return m

@@ -67,7 +67,7 @@ func TestMistakesInTheFileAreNamedAndChangeNothing(t *testing.T) {
 }
 
 func TestGatewayServesThroughEveryStage(t *testing.T) {
-	m := migrate(t, setup{schema: acct + `CREATE TABLE entry (acct bigint, seq int, at timestamptz, amount numeric(12, 2), PRIMARY KEY (acct, seq))`})
+	m := migrate(t, setup{gated: true, schema: acct + `CREATE TABLE entry (acct bigint, seq int, at timestamptz, amount numeric(12, 2), PRIMARY KEY (acct, seq))`})
 	stage := 0
 	exercise := func(side string) {
 		t.Helper()

@@ -52,7 +52,7 @@ func (m *migration) swapSeats(ctx context.Context, a, b int64) error {
 
 func TestUniqueValuesAndShardKeysChangeInBothDirections(t *testing.T) {
 	const choice = "max_rate: 50KB\nmapping: {parcel: {shard_key: [depot]}}\n"
-	m := prepare(t, setup{schema: placedTables, file: choice, mongo: mongotest.Options{Shards: 2}})
+	m := prepare(t, setup{gated: true, schema: placedTables, file: choice, mongo: mongotest.Options{Shards: 2}})
 	if output, code := m.cli.Run("check", "-f", m.file()); code != 1 || !strings.Contains(output, "accept_lost: [parcel_id]") {
 		t.Fatalf("check does not ask to accept the loss of the primary key: %s", output)
 	}

@@ -155,7 +155,7 @@ func (m *migration) acceptLost() {
 }
 
 func TestRulesThatWouldVanishAreRefusedUntilAccepted(t *testing.T) {
-	m := prepare(t, setup{file: "mapping: {t: {columns: {d: {as: string}}}}\n", schema: `
+	m := prepare(t, setup{gated: true, file: "mapping: {t: {columns: {d: {as: string}}}}\n", schema: `
 		CREATE EXTENSION citext;
 		CREATE COLLATION swedish (provider = icu, locale = 'sv-u-ks-level1', deterministic = false);
 		CREATE TABLE t (id int PRIMARY KEY, s text, e citext CONSTRAINT on_citext UNIQUE, n int CONSTRAINT deferred UNIQUE DEFERRABLE,
@@ -203,7 +203,7 @@ func TestRulesThatWouldVanishAreRefusedUntilAccepted(t *testing.T) {
 }
 
 func TestBuiltInTargetLosesEveryUniqueIndex(t *testing.T) {
-	m := prepare(t, setup{schema: acct + "CREATE UNIQUE INDEX once ON acct (bal) WHERE note = 'paid'", up: []string{"--target-shards", "1"}})
+	m := prepare(t, setup{gated: true, schema: acct + "CREATE UNIQUE INDEX once ON acct (bal) WHERE note = 'paid'", up: []string{"--target-shards", "1"}})
 	file := func(line string) string {
 		return m.cli.File(fmt.Sprintf("name: ledger\nsource: {url: %q, app_users: [%s]}\ntarget: {url: %q}\n%s\n", m.sourceURL, pgtest.App, m.cli.Target, line))
 	}

@@ -15,7 +15,7 @@ func TestMappingThatTheLogsCannotServeIsRefusedUntilAccepted(t *testing.T) {
   sound: {every_version: true, columns: {pin: {exclude: true}}}
   noted: {every_version: true}
 `
-	m := prepare(t, setup{mongo: mongotest.Options{Shards: 1}, file: mapping + "accept_lost: [kept_pkey, hidden_pkey]", schema: `
+	m := prepare(t, setup{gated: true, mongo: mongotest.Options{Shards: 1}, file: mapping + "accept_lost: [kept_pkey, hidden_pkey]", schema: `
 		CREATE TABLE kept (id int PRIMARY KEY, depot int NOT NULL, pin int); CREATE TABLE hidden (LIKE kept INCLUDING ALL);
 		CREATE TABLE sound (LIKE kept INCLUDING ALL); CREATE TABLE noted (id int PRIMARY KEY, note text)`})
 	m.cli.Refused("accept_lost: [kept_pkey, hidden_pkey, noted.large_values, hidden.inherited_values, kept.moved_versions, sound.inherited_values]", "start", "-f", m.file())

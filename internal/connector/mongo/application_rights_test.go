@@ -2,6 +2,7 @@ package mongo
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -44,6 +45,18 @@ func gatewayFenced(t *testing.T) *fixture {
 	return f
 }
 
+func TestHolderOfAnUngatedRoleCannotReadAKeptCopy(t *testing.T) {
+	t.Parallel()
+	f := soleFixture(t, mongotest.Options{}).live()
+	f.pay()
+	f.ok(f.rolledBack().side.Retire(f.ctx, false))
+	verdict := errors.New("the copy was read")
+	if err := f.entrances()[0].Collection(f.keptCopy()).FindOne(f.ctx, store.Doc()).Err(); err != nil {
+		verdict = store.Ignoring(err, store.CodeUnauthorized)
+	}
+	knownbug.Expect(t, "a user who holds readWrite reads a copy that an abort has kept", "was read", verdict)
+}
+
 func TestApplicationCannotReadAnAbortedCopy(t *testing.T) {
 	t.Parallel()
 	f := soleFixture(t, mongotest.Options{}).copying().copied()
@@ -57,7 +70,7 @@ func TestApplicationCannotReadAnAbortedCopy(t *testing.T) {
 	}
 }
 
-func TestApplicationCannotDropTheFencesRecord(t *testing.T) {
+func TestHolderOfAnUngatedRoleCannotDropTheFencesRecord(t *testing.T) {
 	t.Parallel()
 	f := soleFixture(t, mongotest.Options{}).live()
 	f.ok(store.Ignoring(f.entrances()[0].Collection("_tidemark").Drop(f.ctx), store.CodeUnauthorized))
@@ -65,7 +78,12 @@ func TestApplicationCannotDropTheFencesRecord(t *testing.T) {
 	if verdict != nil {
 		verdict = fmt.Errorf("the record is gone: %w", verdict)
 	}
-	knownbug.Expect(t, "a user who may write a live MongoDB can drop the fence's record", "is gone", verdict)
+	knownbug.Expect(t, "a user who holds readWrite on a live MongoDB can drop the fence's record", "is gone", verdict)
+}
+
+func TestApplicationCannotDropTheFencesRecord(t *testing.T) {
+	t.Parallel()
+	gatesReachNoRecord(soleFixture(t, mongotest.Options{}).gated())
 }
 
 func TestEditedAttemptKeepsNoUserOnAClosedSide(t *testing.T) {

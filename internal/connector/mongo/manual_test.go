@@ -61,6 +61,8 @@ func TestTheManualsScriptsWork(t *testing.T) {
 
 	f.okay(store.Durably(f.ctx, f.admin, store.Doc("dropAllUsersFromDatabase", 1)))
 	f.shell(privileges)
+	f.run(f.admin, "grantPrivilegesToRole", mongotest.GatedRole, "privileges", bson.A{f.on("audit", "insert")})
+	f.addUser(f.database.Name, "driver", "readWrite")
 	f.side = f.open()
 	f.wantRisks("with the manual's privileges")
 	withAudit(f).live().addUser(f.database.Name, "later", "read")
@@ -74,7 +76,9 @@ func TestTheManualsScriptsWork(t *testing.T) {
 	f.wantShut("lifted", false)
 	f.wantAccess("lifted", f.entrances(), access.Write)
 	f.wantRoles("later", "read")
-	f.wantOwnRolesOnly()
+	f.wantRoles("driver", "readWrite")
+	f.wantRoles(mongotest.AppUser, mongotest.GatedRole)
+	f.require(len(f.fenceRoles()) == 0, "roles are left: %v", f.fenceRoles())
 }
 
 func TestPrintedCommandsGiveALaterWaveTheBlock(t *testing.T) {

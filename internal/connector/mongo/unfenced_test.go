@@ -47,11 +47,29 @@ func (f *fixture) rolledBack() *fixture {
 
 func TestRevokeOfAUsersOwnRoleHoldsOnAClosedSide(t *testing.T) {
 	t.Parallel()
+	gatedRoleIsRevoked(soleFixture(t, mongotest.Options{}).gated())
+}
+
+func TestRevokeOfAnEarlierWavesRoleHoldsOnShards(t *testing.T) {
+	t.Parallel()
+	f, earlier := laterWave(t, mongotest.Options{Shards: 1})
+	f.copying()
+	f.run(f.admin, "revokeRolesFromUser", "auditor", "roles", bson.A{"only_audit"})
+	f.keep()
+	verdict := errAcknowledged
+	if _, err := earlier.Collection("audit").InsertOne(f.ctx, store.Doc()); err != nil {
+		verdict = store.Ignoring(err, store.CodeUnauthorized)
+	}
+	knownbug.Expect(t, "on shards, revoking the role of a pass's holder does nothing during a later wave", acknowledged, verdict)
+}
+
+func TestRevokeOfAnUngatedRoleHoldsOnAClosedSide(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25})).copying().copied()
 	f.run(f.admin, "revokeRolesFromUser", mongotest.AppUser, "roles", bson.A{"readWrite"})
 	f.keep()
 	f.moveFence(side.Sealed, side.Live)
-	knownbug.Expect(t, "revoking a MongoDB user's own role does nothing while the side is closed", acknowledged, f.refusesWrite(f.entrances()[0]))
+	knownbug.Expect(t, "revoking a MongoDB user's ungated role does nothing while the side is closed", acknowledged, f.refusesWrite(f.entrances()[0]))
 }
 
 // only makes a role that may use one collection.

@@ -127,6 +127,9 @@ func (p *Pair) admin(ctx context.Context, command bson.D) error {
 	return p.Mongo.Admin.Database("admin").RunCommand(ctx, command).Err()
 }
 
+// GateAppUser gives the application a gated role, which no earlier release knows.
+func (p *Pair) GateAppUser(ctx context.Context) error { return p.target.GateAppUser(ctx) }
+
 // Sides is the part of the migration file that names the databases. Any twin shares their cluster.
 func (p *Pair) Sides(lost ...string) string {
 	source := p.Postgres.URL(pgtest.Migrator)

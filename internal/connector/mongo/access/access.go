@@ -1,9 +1,18 @@
 // Package access opens and closes a MongoDB database's migrated collections to
 // its users, through their roles.
 //
-// MongoDB can grant but not deny. So every user but Tidemark's own and the
+// MongoDB can grant but not deny. So a user holds a gated role, which reaches no
+// migrated collection until the fence puts an opening inside it:
+//
+//	ROLE                                           the operator's, and held
+//	tidemark_grants.ROLE                           the operator's, held by nobody: what ROLE may do in the migrated collections
+//	tidemark_fence.gate.ROLE                       the same, on each of them by name
+//	tidemark_fence.reads.tidemark_fence.gate.ROLE  held by readers: the gate's reads
+//	tidemark_fence.MIGRATION.ATTEMPT.LEVEL.RANDOM  inherited by ROLE while open: the gate, or its reads
+//
+// Anyone may be granted another role at any time. So every user but Tidemark's own and the
 // administrators gives up each role of the database that reaches a migrated
-// collection, and holds a stand-in for it:
+// collection by itself, and holds a stand-in for it:
 //
 //	tidemark_fence.for.ROLE                        the role's rights to everything else
 //	tidemark_fence.restriction.HASH                inherited: where the role may log in from
@@ -82,6 +91,8 @@ type Fence struct {
 	Attempt uint64
 	// Opened says that the fence is Live, and that Open has returned for it. Until then it is Opening.
 	Opened, Opening bool
+	// Finished says that the migration has ended with this side live.
+	Finished bool
 	// Lending says that the users may also hold their own roles.
 	Lending bool
 	// Lent says that a loan may ever have been made. ConfirmLoan stores that, and is otherwise Confirm.
@@ -107,10 +118,10 @@ type Fence struct {
 func (f Fence) admin() *mongo.Database { return f.DB.Client().Database("admin") }
 
 // Keep brings under the fence whoever has been given a role since the last
-// call, has each stand-in follow its role, and drops the openings that should be gone.
+// call, has each gate and stand-in follow its role, and drops the openings that should be gone.
 // It reports whether it changed a user, or made or dropped an opening. No user's rights to other collections lapse meanwhile.
 func (f Fence) Keep(ctx context.Context) (changed bool, err error) {
-	s, mended, err := f.surveyToSettle(ctx)
+	s, mended, err := f.surveyToSettle(ctx, (*survey).followGates)
 	if err == nil {
 		changed, err = s.settle(ctx)
 	}
@@ -130,13 +141,13 @@ func (f Fence) Keep(ctx context.Context) (changed bool, err error) {
 	return changed, s.record(ctx)
 }
 
-// Open gives every stand-in the rights of its role to the migration's collections. The routers have yet to be told.
+// Open gives every gated role and stand-in its rights to the migration's collections. The routers have yet to be told.
 func (f Fence) Open(ctx context.Context) error {
 	roles, err := f.localRoles(ctx)
 	if err != nil {
 		return err
 	}
-	return f.open(ctx, roles, f.unopened(roles, roles.standIns()))
+	return f.open(ctx, roles, f.unopened(roles, roles.opened()))
 }
 
 // Close takes away what the attempts up to and including last gave beyond a
@@ -212,9 +223,12 @@ func (f Fence) RefuseNewcomers(ctx context.Context) error {
 	return call.Refusal(s.beyondReach(true))
 }
 
-// Release gives the users their own roles back, and drops Tidemark's.
+// Release gives the users their own roles back, and drops Tidemark's. The gated roles keep their gates' rights if the fence is Finished.
 func (f Fence) Release(ctx context.Context) error {
 	s, err := f.survey(ctx)
+	if err == nil && f.Finished {
+		err = s.bequeath(ctx)
+	}
 	if err != nil {
 		return err
 	}

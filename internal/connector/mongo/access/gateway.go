@@ -18,6 +18,7 @@ type Users interface {
 	Pause(ctx context.Context) error
 	Elsewhere(ctx context.Context) (map[string]Writers, error)
 	Beside(ctx context.Context, others []string) (writers Writers, mixed []UserName, err error)
+	Ungated(ctx context.Context) ([]side.Problem, error)
 	Problems(ctx context.Context, running bool) ([]side.Problem, error)
 }
 
@@ -56,6 +57,9 @@ func (GatewayOnly) Elsewhere(context.Context) (map[string]Writers, error) { retu
 func (GatewayOnly) Beside(context.Context, []string) (Writers, []UserName, error) {
 	return Writers{}, nil, nil
 }
+
+// Ungated knows of nobody.
+func (GatewayOnly) Ungated(context.Context) ([]side.Problem, error) { return nil, nil }
 
 // Problems says what the file has given up.
 func (GatewayOnly) Problems(context.Context, bool) ([]side.Problem, error) {

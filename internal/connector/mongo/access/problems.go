@@ -26,6 +26,7 @@ func (f Fence) Problems(ctx context.Context, running bool) ([]side.Problem, erro
 	if err != nil {
 		return nil, err
 	}
+	s.addGrants(outer)
 	problems := slices.Concat(s.nameProblems(running), s.beyondReach(running), s.groupProblems(outer), s.sharingProblems(running), s.unnamed())
 	if !s.login.seesEveryUser() {
 		problems = append(problems, side.Problem{
@@ -43,7 +44,7 @@ func (l Login) Grant(role, privileges string) string {
 }
 
 func (s *survey) createUser(name, role string) string {
-	return fmt.Sprintf(`%s.createUser({user: %q, pwd: passwordPrompt(), roles: [%q]})`, call.ShellDB(s.db), name, role)
+	return fmt.Sprintf(`%s; %s.createUser({user: %q, pwd: passwordPrompt(), roles: [%q]})`, s.createGated(role), call.ShellDB(s.db), name, gatedName(role))
 }
 
 // nameProblems finds the names in the file that mean nobody, or Tidemark itself.
@@ -86,8 +87,7 @@ func (s *survey) beyondReach(running bool) (problems []side.Problem) {
 			if writes || application {
 				instead = "readWrite"
 			}
-			p := side.Problem{Fix: fmt.Sprintf(`%s.grantRolesToUser(%q, [{role: %q, db: %q}]); %[1]s.revokeRolesFromUser(%[2]q, [{role: %[5]q, db: "admin"}])`,
-				call.ShellDB(user.Name.DB), user.Name.User, instead, s.db, name)}
+			p := side.Problem{Fix: s.createGated(instead) + "; " + s.replaceRole(user.Name, RoleName{name, "admin"}, gatedName(instead))}
 			switch {
 			case application && s.reaches(privileges, closedActions):
 				p.Text = fmt.Sprintf("application user %s has the role %s@admin, which the fence cannot take away", user.Name, name)

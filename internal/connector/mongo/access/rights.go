@@ -23,6 +23,15 @@ type Rights []UserRights
 type UserRights struct {
 	User       string
 	Privileges []Privilege
+	// grants are those of its gated roles, which count only on the collections behind the fence.
+	grants  []Privilege
+	covered map[string]bool
+}
+
+// Allows reports whether the user has an action on a collection. With migrating, that is behind the fence even if it has only just joined.
+func (u UserRights) Allows(db, collection, action string, migrating bool) bool {
+	return Login{Privileges: u.Privileges}.Allows(db, collection, action) ||
+		(migrating || u.covered[collection]) && Login{Privileges: u.grants}.Allows(db, collection, action)
 }
 
 // ErrOtherRoles says that the users' rights now rest on other roles than they did.
@@ -31,7 +40,8 @@ var ErrOtherRoles = errors.New("the users have other roles")
 // Holdings is the Rights of the users that migration files name, and what they rest on. It is never changed.
 type Holdings struct {
 	Rights Rights
-	// Surveyed is when all the users and roles were last read. Refresh misses only a new user of another database than this one or admin.
+	// Surveyed is when all the users and roles were last read. Refresh misses only a new user of another database than this one or admin,
+	// new grants, and the first right that a gated role is given of its own.
 	Surveyed time.Time
 
 	names  []string
@@ -150,9 +160,14 @@ func (s *survey) sources() (found []RoleName) {
 		recorded, earlier := s.recorded(user)
 		add("admin", user.rolesIn("admin")...)
 		add(s.db, recorded...)
+		for _, name := range s.gatedOf(user) {
+			if add(s.db, grantsPrefix+name); !s.roles.has(gatePrefix + name) { // Its coming then shows.
+				add(s.db, gatePrefix+name)
+			}
+		}
 		for _, name := range user.rolesIn(s.db) {
 			own, standsIn := strings.CutPrefix(name, standInPrefix)
-			if earlier || !strings.HasPrefix(own, rolePrefix) {
+			if earlier || !strings.HasPrefix(own, rolePrefix) && !s.isBare(own) {
 				add(s.db, own)
 			}
 			if standsIn && !s.roles[own].Builtin { // A built-in role cannot be dropped.
@@ -169,8 +184,18 @@ func (s *survey) rightsOf(names []string) (rights Rights) {
 	for _, user := range s.users {
 		if s.among(names, user) {
 			own := slices.Concat(s.roles.privileges(append(s.held(user), s.owed(user)...)), s.outer.privileges(user.rolesIn("admin")))
-			rights = append(rights, UserRights{user.Name.User, own})
+			rights = append(rights, UserRights{user.Name.User, own, s.grantsOf(s.behindGates(user)), s.covered})
 		}
 	}
 	return rights
+}
+
+// behindGates lists the user's gated roles that have a gate, as they do until the migration ends.
+func (s *survey) behindGates(user User) []string {
+	return slices.DeleteFunc(s.gatedOf(user), func(name string) bool { return !s.roles.has(gatePrefix + name) })
+}
+
+// isBare reports whether a role gives nothing but its gate. Refresh then passes over it, since the server would list every migrated collection.
+func (s *survey) isBare(name string) bool {
+	return s.roles.isGated(name) && s.roles.has(gatePrefix+name) && len(s.roles[name].Privileges) == 0
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
@@ -33,6 +34,7 @@ const (
 	codeUserNotFound = 11
 	codeRoleNotFound = 31
 	codeRoleExists   = 51002
+	codeTooLarge     = 10334
 )
 
 // RoleName names a role.
@@ -47,6 +49,8 @@ type role struct {
 	// Inherits and Own are what the role was given itself.
 	Inherits []RoleName  `bson:"roles"`
 	Own      []Privilege `bson:"privileges"`
+	// Ancestors are all that it inherits, however indirectly.
+	Ancestors []RoleName `bson:"inheritedRoles"`
 	// Privileges and Restrictions include what it inherits. A login must meet one
 	// entry of each list of restrictions.
 	Privileges   []Privilege     `bson:"inheritedPrivileges"`
@@ -67,7 +71,29 @@ func listRoles(ctx context.Context, db *mongo.Database, command bson.D) (roles, 
 }
 
 func (f Fence) localRoles(ctx context.Context) (roles, error) {
-	return listRoles(ctx, f.DB, call.Doc("rolesInfo", 1, "showBuiltinRoles", true))
+	all := call.Doc("rolesInfo", 1, "showBuiltinRoles", true)
+	found, err := listRoles(ctx, f.DB, all)
+	if call.HasCode(err, codeTooLarge) {
+		found, err = f.listOneByOne(ctx, all)
+	}
+	return found.withoutOpenings(), err
+}
+
+// listOneByOne is listRoles for roles that name more collections than one reply has room for.
+func (f Fence) listOneByOne(ctx context.Context, command bson.D) (roles, error) {
+	var reply struct{ Roles []RoleName }
+	if err := f.DB.RunCommand(ctx, command).Decode(&reply); err != nil {
+		return nil, err
+	}
+	var adding sync.Mutex
+	found := roles{}
+	return found, call.InParallel(ctx, reply.Roles, func(ctx context.Context, name RoleName) error {
+		one, err := listRoles(ctx, f.DB, call.Doc("rolesInfo", name))
+		adding.Lock()
+		defer adding.Unlock()
+		maps.Copy(found, one)
+		return err
+	})
 }
 
 func (r roles) has(name string) bool { return r[name].Name.Role != "" }
@@ -119,23 +145,24 @@ func (r roles) openings(migration string, match func(opening) bool) []string {
 // othersOpenings lists the roles that other migrations opened the side with.
 func (r roles) othersOpenings(migration string) []string {
 	return slices.DeleteFunc(r.ours(), func(name string) bool {
-		return slices.ContainsFunc([]string{standInPrefix, readsPrefix, lentPrefix, restrictionPrefix, recordedPrefix, rolePrefix + migration + "."},
+		return slices.ContainsFunc([]string{gatePrefix, standInPrefix, readsPrefix, lentPrefix, restrictionPrefix, recordedPrefix, rolePrefix + migration + "."},
 			func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 	})
 }
 
-// unopened returns those of some roles whose stand-ins lack this attempt's openings.
+// unopened returns those of some roles whose receivers lack this attempt's openings.
 func (f Fence) unopened(known roles, names []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
 		// The openings are granted together, so one stands for both.
-		return !f.stands(known, name) || slices.ContainsFunc(known[standInPrefix+name].Inherits, func(r RoleName) bool {
+		return !f.stands(known, name) || slices.ContainsFunc(known[receiverOf(name)].Inherits, func(r RoleName) bool {
 			held, ok := openingOf(f.Config.Migration, r.Role)
-			return ok && held == opening{f.Attempt, Write}
+			emptied := strings.HasPrefix(name, gatePrefix) && len(known[r.Role].Inherits) == 0 // by the drop of an earlier gate
+			return ok && held == opening{f.Attempt, Write} && !emptied
 		})
 	})
 }
 
-// open gives the stand-ins of some unopened roles this attempt's openings, if the fence still stands.
+// open gives the receivers of some unopened roles this attempt's openings, if the fence still stands.
 func (f Fence) open(ctx context.Context, known roles, names []string) error {
 	// Callers that open at once then share the work, where they would repeat it.
 	random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
@@ -153,7 +180,7 @@ func (f Fence) open(ctx context.Context, known roles, names []string) error {
 			return err
 		}
 		call.Advanced(ctx)
-		return f.changeInheritance(ctx, "grantRolesToRole", standInPrefix+name, openings)
+		return f.changeInheritance(ctx, "grantRolesToRole", receiverOf(name), openings)
 	})
 }
 
@@ -172,7 +199,12 @@ func (f Fence) openingsFor(ctx context.Context, known roles, own string) ([]stri
 	if At(side.Frozen, f.Routers) == Read {
 		read := opening{f.Attempt, Read}.newName(f.Config.Migration)
 		made = append(made, read)
-		creating.Go(func() error { return f.createOpening(ctx, read, reads(known[own].Privileges), nil) })
+		creating.Go(func() error {
+			if strings.HasPrefix(own, gatePrefix) && known.has(readsPrefix+own) {
+				return f.createOpening(ctx, read, nil, []string{readsPrefix + own})
+			}
+			return f.createOpening(ctx, read, reads(known[own].Privileges), nil)
+		})
 	}
 	return made, creating.Wait()
 }
@@ -186,10 +218,10 @@ func (f Fence) wholeOpenings(known roles, own string) []string {
 // spareOpenings lists those that callers who opened at once have left, for each of which a freeze would need a command.
 // They come after one that is granted, so whoever drops them, and however late, the first stays.
 func (f Fence) spareOpenings(known roles) (spare []string) {
-	for _, own := range known.standIns() {
+	for _, own := range known.opened() {
 		names := f.wholeOpenings(known, own)
 		granted := func(name string) bool {
-			return slices.Contains(known[standInPrefix+own].Inherits, RoleName{name, f.DB.Name()})
+			return slices.Contains(known[receiverOf(own)].Inherits, RoleName{name, f.DB.Name()})
 		}
 		if first := slices.IndexFunc(names, granted); first >= 0 && f.Opened {
 			spare = append(spare, names[first+1:]...)

@@ -53,9 +53,16 @@ func (s *survey) swaps() (swaps []swap) {
 				w.grant = append(w.grant, standIns...)
 			}
 		}
+		var gateReads []string
+		for _, name := range s.gatedOf(user) {
+			if reads := readsPrefix + gatePrefix + name; reader && s.roles.has(reads) {
+				gateReads = append(gateReads, reads)
+			}
+		}
+		w.grant = append(w.grant, gateReads...)
 		got := func(name string) bool { return slices.Contains(has, name) }
 		w.grant, w.lend = slices.DeleteFunc(w.grant, got), slices.DeleteFunc(w.lend, got)
-		w.revoke = slices.Concat(w.revoke, s.surplus(has, reader), s.forfeited(user), s.recalled(user))
+		w.revoke = slices.Concat(w.revoke, s.surplus(has, gateReads, reader), s.forfeited(user), s.recalled(user))
 		if len(w.grant)+len(w.lend)+len(w.revoke)+len(w.drop) > 0 {
 			swaps = append(swaps, w)
 		}
@@ -64,9 +71,10 @@ func (s *survey) swaps() (swaps []swap) {
 }
 
 // surplus lists those of a user's roles that are Tidemark's and that it should not hold.
-func (s *survey) surplus(has []string, reader bool) (names []string) {
+func (s *survey) surplus(has, gateReads []string, reader bool) (names []string) {
 	for _, name := range has {
 		own, reading := strings.CutPrefix(name, readsPrefix)
+		reading = reading && !slices.Contains(gateReads, name)
 		// An earlier release gave the user its openings directly, where they would outlast a revoked stand-in.
 		o, opens := openingOf(s.Config.Migration, name)
 		if opens && o.level != permit && s.Opened || reading && (!reader || !slices.Contains(has, standInPrefix+own)) {
@@ -76,7 +84,7 @@ func (s *survey) surplus(has []string, reader bool) (names []string) {
 	return names
 }
 
-// taken lists, in order, the roles that each user is owed once the swaps are made.
+// taken lists, in order, the roles that each user is owed once the swaps are made. One who has only gated roles is owed none.
 func (s *survey) taken() (users []User) {
 	for _, user := range s.users {
 		names := append(s.owed(user), slices.DeleteFunc(s.held(user), func(name string) bool { return !s.standsIn(user, name) })...)
@@ -85,7 +93,7 @@ func (s *survey) taken() (users []User) {
 		for _, name := range slices.Compact(names) {
 			owed.Roles = append(owed.Roles, RoleName{name, s.db})
 		}
-		if len(names) > 0 {
+		if len(names) > 0 || s.fenced(user) {
 			users = append(users, owed)
 		}
 	}
@@ -100,11 +108,11 @@ func (s *survey) settle(ctx context.Context) (changed bool, err error) {
 		wanted = slices.Concat(wanted, w.grant, w.lend)
 	}
 	slices.Sort(wanted)
-	var standIns []string
+	opened := s.roles.gates()
 	for _, name := range slices.Compact(wanted) {
 		if own, ok := strings.CutPrefix(name, standInPrefix); ok {
-			standIns, err = append(standIns, own), s.followStandIn(ctx, own)
-		} else if own, ok := strings.CutPrefix(name, readsPrefix); ok {
+			opened, err = append(opened, own), s.followStandIn(ctx, own)
+		} else if own, ok := strings.CutPrefix(name, readsPrefix); ok && (!strings.HasPrefix(own, gatePrefix) || !s.roles.has(own)) {
 			err = s.follow(ctx, name, own, reads(s.roles[own].Privileges), nil)
 		} else if own, ok := strings.CutPrefix(name, lentPrefix); ok {
 			err = s.follow(ctx, name, own, nil, nil)
@@ -114,7 +122,7 @@ func (s *survey) settle(ctx context.Context) (changed bool, err error) {
 		}
 	}
 	// A failover of the config servers may have undone an opening, and the routers must hear that it is back.
-	unopened := s.unopened(s.roles, standIns)
+	unopened := s.unopened(s.roles, opened)
 	if changed = s.Opened && len(unopened) > 0; changed {
 		err = s.open(ctx, s.roles, unopened)
 	}

@@ -97,7 +97,9 @@ func (f Fence) survey(ctx context.Context) (*survey, error) {
 		s.scope, err = f.readScope(ctx)
 		return err
 	})
-	return s, group.Wait()
+	err := group.Wait()
+	s.addGrants(s.outer)
+	return s, err
 }
 
 func (f Fence) readScope(ctx context.Context) (scope, error) {
@@ -194,9 +196,9 @@ func (s *survey) owed(user User) []string {
 	return names
 }
 
-// could reports whether the user's own roles of the database give any of the actions on something covered.
+// could reports whether the user's own roles of the database give any of the actions on something covered while the side is live.
 func (s *survey) could(user User, actions []string) bool {
-	return s.reaches(s.roles.privileges(append(s.held(user), s.owed(user)...)), actions)
+	return s.reaches(s.roles.privileges(append(s.held(user), s.owed(user)...)), actions) || s.reaches(s.grantsOf(s.gatedOf(user)), actions)
 }
 
 // fenced reports whether the fence applies to the user. One who only looks after

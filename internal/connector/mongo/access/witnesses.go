@@ -89,7 +89,7 @@ func (s *survey) record(ctx context.Context) error {
 }
 
 // surveyToSettle returns a survey in which each stand-in has its rightful holders, and reports whether that took a change.
-func (f Fence) surveyToSettle(ctx context.Context) (s *survey, changed bool, err error) {
+func (f Fence) surveyToSettle(ctx context.Context, also ...func(*survey, context.Context) (bool, error)) (s *survey, changed bool, err error) {
 	if s, err = f.survey(ctx); err != nil {
 		return nil, false, err
 	}
@@ -99,8 +99,8 @@ func (f Fence) surveyToSettle(ctx context.Context) (s *survey, changed bool, err
 			return nil, false, err
 		}
 	}
-	for _, mend := range []func(context.Context) (bool, error){s.dropBereft, s.regrantDropped} {
-		mended, err := mend(ctx)
+	for _, mend := range append(also, (*survey).dropBereft, (*survey).regrantDropped) {
+		mended, err := mend(s, ctx)
 		if changed = changed || mended; err != nil {
 			return nil, changed, err
 		}

@@ -35,7 +35,7 @@ func (s *Keeper) accessBy(st *store.State, look func(context.Context) (*store.Vi
 			})
 			return err
 		},
-		Lent: st.Lent, Opening: st.Step == side.Live && !opened,
+		Lent: st.Lent, Opening: st.Step == side.Live && !opened, Finished: st.HasReleased() && len(st.Collections) > 0,
 		ConfirmLoan: func(ctx context.Context) error {
 			_, err := s.ChangeState(ctx, func(now *store.State) error {
 				now.Lent = true
@@ -141,7 +141,9 @@ func (s *Keeper) FenceUsers(ctx context.Context, st *store.State) (changed bool,
 	// A call that was overtaken by Retire has just made roles, or locked users out.
 	v, failure := s.View(ctx)
 	if failure == nil && (v.Revision == 0 || v.Ended && len(shape.Unshelved(&v.State)) == 0) {
-		return changed, errors.Join(side.ErrNotPrepared, s.Access(st).Release(ctx))
+		ended := *st // Retire may not have given the gated roles their rights yet.
+		ended.Ended, ended.Step, ended.Collections = v.Ended, v.Step, v.Collections
+		return changed, errors.Join(side.ErrNotPrepared, s.Access(&ended).Release(ctx))
 	}
 	return changed, errors.Join(err, failure)
 }

@@ -95,7 +95,7 @@ func (s *Server) surveyRights(ctx context.Context) (*access.Holdings, error) {
 	if err != nil {
 		return nil, err
 	}
-	return access.Fence{DB: s.DB, Config: s.Config, Recorded: v.Users}.HoldingsOf(ctx, s.GatewayUsers())
+	return access.Fence{DB: s.DB, Config: s.Config, Recorded: v.Users, Collections: v.Collections}.HoldingsOf(ctx, s.GatewayUsers())
 }
 
 // movedUsers returns the users of the earlier wave that moved a table. One that this migration moves again has none: that wave was undone.
@@ -134,7 +134,7 @@ func (s *Server) permitOne(own access.UserRights, txn side.Txn) error {
 		if !s.bound(op.Table) {
 			continue
 		}
-		earlier, _ := s.movedUsers(op.Table)
+		earlier, moved := s.movedUsers(op.Table)
 		named := current || slices.Contains(earlier, own.User)
 		actions := actionsOf[op.Kind]
 		if op.Table.Member.IsChild() && op.Kind != record.Get { // It changes its root's document.
@@ -144,7 +144,7 @@ func (s *Server) permitOne(own access.UserRights, txn side.Txn) error {
 			actions = slices.Concat(actions, actionsOf[record.Get])
 		}
 		for _, action := range actions {
-			if !named || !slices.ContainsFunc(own.Privileges, func(p access.Privilege) bool { return p.Allows(s.DB.Name(), op.Table.Collection, action) }) {
+			if !named || !own.Allows(s.DB.Name(), op.Table.Collection, action, !moved) {
 				return fmt.Errorf("%w: it needs %q on the collection %q", side.ErrForbidden, action, op.Table.Collection)
 			}
 		}

@@ -69,6 +69,8 @@ const cores = 3
 type Cluster struct {
 	*local.Cluster
 	Dir string
+	// Accepts has names that every start and check adds to its file's accept_lost.
+	Accepts []string
 	// earlier says that the nodes run an earlier program, which takes the token only in clear.
 	earlier bool
 	cores   budget.Cores
@@ -116,7 +118,7 @@ func (c *Cluster) killNodes() {
 
 func (c *Cluster) run(args []string) (stdout, stderr string, code int) {
 	var out, errOut bytes.Buffer
-	command := exec.Command(Binary, args...)
+	command := exec.Command(Binary, c.accepting(args, c.Accepts)...)
 	command.Env = append(os.Environ(), "TIDEMARK_CONTROL="+strings.Join(c.Control, ","))
 	if c.earlier {
 		command.Env = append(command.Env, transport.ClearVariable+"=1")

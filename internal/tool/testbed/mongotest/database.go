@@ -15,6 +15,12 @@ const (
 	AppUser = "payments"
 )
 
+// The roles that GateAppUser makes.
+const (
+	GatedRole   = "gated_readWrite"
+	GatedGrants = "tidemark_grants." + GatedRole
+)
+
 // Database is an empty database with its own users.
 type Database struct {
 	Name string
@@ -63,6 +69,20 @@ func (c *Cluster) newSharedDatabase(ctx context.Context) (*Database, error) {
 		return nil, err
 	}
 	return d, d.AddUser(ctx, AppUser, "readWrite")
+}
+
+// GateAppUser gives the AppUser the GatedRole in place of readWrite.
+func (d *Database) GateAppUser(ctx context.Context) error {
+	for _, command := range []bson.D{
+		{{Key: "createRole", Value: GatedRole}, {Key: "privileges", Value: bson.A{}}, {Key: "roles", Value: bson.A{}}},
+		{{Key: "createRole", Value: GatedGrants}, {Key: "privileges", Value: bson.A{}}, {Key: "roles", Value: bson.A{"readWrite"}}},
+		{{Key: "updateUser", Value: AppUser}, {Key: "roles", Value: bson.A{GatedRole}}},
+	} {
+		if err := run(ctx, d.cluster.Admin, d.Name, command); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // AddUser defines a user in the database. A role is a name, or a document with role and db.
