@@ -33,6 +33,9 @@ func (c *Cluster) accepting(args, names []string) []string {
 	}
 	const field, item = "\naccept_lost:", "\n  - "
 	text := string(data)
+	if names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return strings.Contains(text, name) }); len(names) == 0 {
+		return args
+	}
 	if !strings.Contains(text, field) {
 		text += field + " []\n"
 	}
