@@ -106,6 +106,7 @@ Each entry is one design decision, with the options, their numbers and the choic
 - [The default shard key keeps every rule, and any other has to be accepted](mongodb-shard-keys-that-keep-rules.md)
 - [A wrong total that MongoDB gives by itself](mongodb-snapshot-reads.md)
 - [MongoDB is closed to every user by a stand-in for each role](mongodb-stand-in-roles.md)
+- [A gate inside the user's own role](a-gate-inside-the-users-own-role.md)
 - [MongoDB is swept in one pass where both sides order keys alike](mongodb-sweep-in-one-pass.md)
 - [The way back reads each shard apart, and stays one stream](mongodb-way-back-by-shard.md)
 - [Leaving no transaction open in MongoDB](mongodb-what-an-abort-leaves.md)

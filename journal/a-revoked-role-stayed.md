@@ -1,6 +1,6 @@
 # Revoking a MongoDB user's own role did nothing
 
-This bug is fixed on a live side, and otherwise still open. **Found by** the developers (models).
+This bug is fixed on a live side and for [gated roles](a-gate-inside-the-users-own-role.md), and otherwise still open. **Found by** the developers (models).
 
 **How it showed.** `revokeRolesFromUser` was acknowledged. The user went on writing, and got the role back at `finish`.
 
@@ -62,7 +62,7 @@ So three empty roles beside each stand-in would show that someone had tried some
 
 [The write block](the-write-block.md) does not let a user keep its own role either, since it stops no read.
 
-**Test,** expected to fail: `TestRevokeOfAUsersOwnRoleHoldsOnAClosedSide`.
+**Test,** expected to fail: `TestRevokeOfAnUngatedRoleHoldsOnAClosedSide`.
 
 ## A third attempt: the profiler
 

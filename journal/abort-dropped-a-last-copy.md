@@ -21,6 +21,6 @@ The bound is in bytes and not in seconds, so that one migration gets one outcome
 The next `start` no longer drops a kept copy, and an abort drops only the collections whose UUIDs it has noted itself. `check` names each one that is left.
 
 **Cost.** A second try at a large migration needs the disk for two copies, or a drop by hand. A user with rights to the whole database can read a kept copy, which is now the ordinary outcome for a large one.
-That leak ends only when users hold a role that names the migrated collections in place of the database.
+That leak ends only when users hold [a role that names the migrated collections](a-gate-inside-the-users-own-role.md) in place of the database.
 
-**Tests.** `TestAbortKeepsARowThatTheSourceLostUnnoticed` and `TestCopyThatIsTooLargeToCompareOutlastsAbortsAndStarts`. `TestApplicationCannotReadACopyThatAnAbortHasKept` is expected to fail.
+**Tests.** `TestAbortKeepsARowThatTheSourceLostUnnoticed` and `TestCopyThatIsTooLargeToCompareOutlastsAbortsAndStarts`.

@@ -1,6 +1,6 @@
 # Three leaks on MongoDB that stay open
 
-**Found by** the tester of access, and a review of the manual (models). Each is forced by a test that is expected to fail.
+**Found by** the tester of access, and a review of the manual (models). [Gated roles](a-gate-inside-the-users-own-role.md) later ended the first two for their holders.
 
 | Leak | Ways that were weighed | Test |
 |---|---|---|
