@@ -47,6 +47,7 @@ func TestGatedRoles(t *testing.T) {
 		"FollowGrantsAndTables":     ofGatedRole(gatesFollowGrants),
 		"LoseTheirOpenTransactions": ofGatedRole(gatesEndTransactions),
 		"BoundTheGateway":           ofGatedRole(gatesBoundTheGateway),
+		"ReplaceAStandInWhileLive":  gatedRoleReplacesAStandIn,
 		"OutlastLateCallers":        ofGatedRole(gatesOutlastLateCallers),
 	})
 }
@@ -78,6 +79,19 @@ func gatesFollowTheFence(f *fixture) {
 		f.wantAccess("finished", slices.Concat(users, reader), access.Write)
 	}
 	f.require(len(f.fenceRoles()) == 0, "roles are left: %v", f.fenceRoles())
+}
+
+func gatedRoleReplacesAStandIn(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c).live()
+	f.keep()
+	f.gated().keep()
+	f.wantRoles(mongotest.AppUser, mongotest.GatedRole)
+	f.wantAccess("live", f.entrances(), access.Write)
+	f.rolledBack().wantAccess("rolled back", f.entrances(), access.None)
+	f.moveFence(side.Sealed, side.Live)
+	f.ok(f.side.Retire(f.ctx, true))
+	f.wantRoles(mongotest.AppUser, mongotest.GatedRole)
+	f.wantAccess("finished", f.entrances(), access.Write)
 }
 
 func gatedRoleIsRevoked(f *fixture) {
@@ -279,6 +293,16 @@ func TestPrintedCommandsGateTheUsersRoles(t *testing.T) {
 	f.shell(commands + "\n")
 	f.wantRisks("after the printed commands")
 	f.wantRoles("keeper", "dbAdmin")
+
+	rightless := func() bool {
+		problems, err := f.open().Check(f.ctx)
+		f.ok(err)
+		return strings.Contains(fmt.Sprint(problems), "could use no migrated collection")
+	}
+	f.require(!rightless(), "check warns of a user who has grants")
+	f.addUser(f.database.Name, "idle")
+	f.config.AppUsers = append(f.config.AppUsers, "idle")
+	f.require(rightless(), "check does not warn of a user who has none")
 
 	f.config.Migration = migration
 	f.live().pay()

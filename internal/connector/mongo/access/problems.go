@@ -27,7 +27,7 @@ func (f Fence) Problems(ctx context.Context, running bool) ([]side.Problem, erro
 		return nil, err
 	}
 	s.addGrants(outer)
-	problems := slices.Concat(s.nameProblems(running), s.beyondReach(running), s.groupProblems(outer), s.sharingProblems(running), s.unnamed())
+	problems := slices.Concat(s.nameProblems(running), s.beyondReach(running), s.groupProblems(outer), s.sharingProblems(running), s.unnamed(), s.rightless())
 	if !s.login.seesEveryUser() {
 		problems = append(problems, side.Problem{
 			Text: fmt.Sprintf("Tidemark may list only the users of %q and \"admin\", so the fence would miss any who is defined elsewhere", s.db),

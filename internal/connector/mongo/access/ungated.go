@@ -54,6 +54,19 @@ func (f Fence) Ungated(ctx context.Context) ([]side.Problem, error) {
 	}}, nil
 }
 
+// rightless warns before the start of an application user whom a cutover would not let in, as when the name of its grants is misspelt.
+func (s *survey) rightless() (problems []side.Problem) {
+	for _, user := range s.users {
+		if s.Config.Migration == "" && s.among(s.Config.AppUsers, user) && !s.could(user, rowActions) && !s.reaches(s.outer.privileges(user.rolesIn("admin")), rowActions) {
+			problems = append(problems, side.Problem{
+				Text: fmt.Sprintf("application user %s could use no migrated collection after a cutover", user.Name), Warning: true,
+				Fix: fmt.Sprintf("give it a role ROLE of %q, and put its rights in a role named %sROLE, as docs/mongodb.md#gated-roles shows", s.db, grantsPrefix),
+			})
+		}
+	}
+	return problems
+}
+
 // gatedName is the name that is proposed for the gated role that replaces another.
 func gatedName(own string) string { return "gated_" + own }
 
