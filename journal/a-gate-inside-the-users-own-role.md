@@ -31,7 +31,7 @@ So the three leaks remain for such users, and the known issues say so. A gate fo
 | One look at the users | 5 to 6 | 7 to 8 | 22 to 27 | 130 to 200 |
 | The gateway's reading of rights after `finish` | 1 | 2 to 3 | 2 to 3 | 4 to 20 |
 
-`rolesInfo` repeats the gate for every role that inherits it, so a listing has nearly five copies. Past 16 MiB it fails, and a side that had just opened could then never close. The roles are then read one by one.
+`rolesInfo` repeats the gate for every role that inherits it, so a listing has nearly five copies. Past 32 MiB it fails on 8.3, and a side that had just opened could then never close. The roles are then read one by one.
 A closing needs only one of those copies. Listing the names first would spare it the rest, for one more round trip in every pause, and was not built.
 During the migration the gateway reads the grants, and skips a gated role that has no rights of its own. One that has some took 12 to 18 ms at 900 tables.
 

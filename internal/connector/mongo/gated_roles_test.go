@@ -313,8 +313,12 @@ func TestPrintedCommandsGateTheUsersRoles(t *testing.T) {
 func TestGatesThatOutgrowOneReplyOpenAndClose(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25})).gated().copying().copied()
+	for _, name := range []string{"second", "third", "fourth"} {
+		f.run(f.admin, "createRole", name, "roles", bson.A{}, "privileges", bson.A{})
+		f.run(f.admin, "createRole", "tidemark_grants."+name, "roles", bson.A{"readWrite"}, "privileges", bson.A{})
+	}
 	var names bson.A
-	for n := range 6000 {
+	for n := range 2500 {
 		names = append(names, fmt.Sprintf("%0200d", n))
 	}
 	f.okay(f.admin.Collection(mapping.ReservedPrefix).UpdateByID(f.ctx, store.StateID, store.Doc("$push", store.Doc("collections", store.Doc("$each", names)))))
