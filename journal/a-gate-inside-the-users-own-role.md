@@ -42,3 +42,20 @@ During the migration the gateway reads the grants, and skips a gated role that h
 - The server reports a role with all that it inherits, so on a live side the gated role looked like one to take away. The openings are now subtracted.
 
 **Tests.** `TestGatedRoles`, `TestGatedRoleServesEveryStageOfTwoWaves` and `TestPrintedCommandsGateTheUsersRoles`. The drills' application has a gated role. Most other tests still hold `readWrite`, and so exercise the stand-ins.
+
+## Before this is merged
+
+The whole suite has not run on this change.
+
+| State | Tests |
+|---|---|
+| Pass | 74 of the connector's tests of the fence and of access; 53 of `test/realdb`, among them those of users and waves; the walk-through; five short drills with a gated application; the eight upgrades from v0.6.0 on real databases |
+| Failed once, cause unknown | `TestEveryFigureRunsAtATinySize/families`, whose application now has a gated role. Its steady stage measured nothing, at a load of 104 |
+| Not run | `TestShortRunThatLosesTheConfigPrimaryAtAnyMoment`, upgrades from older releases, `test/e2e`, and the rest of `test/realdb`, where about 20 tests read what `check` or `start` prints |
+
+Left to do:
+
+- Make `gated: true` the default of `test/realdb`. No restore, `leave` or use of claims has been tried under a gated role.
+- Show that the tests of the three wrong first versions fail without their fixes. The three leaks' own tests have twins with `readWrite`, which do fail.
+- Refuse a cutover for an ungated role that was granted after `start`. That needs a mark in the record, so that it spares the migrations of earlier releases.
+- Cut the cost of the listing for hundreds of tables.
