@@ -106,22 +106,29 @@ func TestOwnersFunctionThatReadsAClosedTableDoesNotStopTheWayBack(t *testing.T) 
 	f.require(errors.As(f.apply(f.put("fee", -1)), new(*side.RejectedError)), "the check was not run")
 }
 
+// otherRights runs some work, and returns an error if spy had other rights than its owner's in it.
+func (f *fixture) otherRights(work func()) error {
+	before := f.text("nextval('lent')")
+	if work(); f.text("SELECT last_value FROM lent") != before {
+		return errors.New("it ran with other rights")
+	}
+	return nil
+}
+
 func TestOwnersFunctionGetsNoOtherRightsFromThePlannerOrTheGateway(t *testing.T) {
 	f := parallel(t, spy+acct+`CREATE TABLE folded (id int PRIMARY KEY); CREATE INDEX ON folded ((id + spy(1)));
 		CREATE FUNCTION fire() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM peek(); RETURN NEW; END';
-		CREATE TRIGGER fire BEFORE UPDATE ON acct FOR EACH ROW EXECUTE FUNCTION fire()`)
-	for bug, work := range map[string]func(){
-		"the planner works out an index's constant call as Tidemark's user":     func() { f.scan("folded") },
-		"a trigger that the gateway fires can give the application's role back": func() { f.execute(f.op(record.Add, "acct", 1, 1)) },
-	} {
-		before := f.text("nextval('lent')")
-		work()
-		var verdict error
-		if f.text("SELECT last_value FROM lent") != before {
-			verdict = errors.New("it ran with other rights")
-		}
-		knownbug.Expect(t, bug, "other rights", verdict)
-	}
+		CREATE TRIGGER fire BEFORE UPDATE ON acct FOR EACH ROW EXECUTE FUNCTION fire();
+		CREATE TABLE quoted (id int PRIMARY KEY CHECK (query_to_xml('SELECT public.peek()', true, true, '') IS NOT NULL));
+		CREATE FUNCTION leave() RETURNS bool SECURITY DEFINER LANGUAGE plpgsql AS $$BEGIN
+			EXECUTE format('DECLARE %I CURSOR WITH HOLD FOR SELECT public.peek()', gen_random_uuid()); RETURN true; END$$;
+		CREATE TABLE held (id int PRIMARY KEY CHECK (leave()))`)
+	expect := func(bug string, work func()) { knownbug.Expect(t, bug, "other rights", f.otherRights(work)) }
+	expect("the planner works out an index's constant call as Tidemark's user", func() { f.scan("folded") })
+	expect("a trigger that the gateway fires can give the application's role back", func() { f.execute(f.op(record.Add, "acct", 1, 1)) })
+	f.cutOver()
+	expect("a check that names a function only in a query's text is not confined", func() { f.ok(f.apply(f.put("quoted", 1))) })
+	expect("replay's commit runs a cursor that a SECURITY DEFINER function has left", func() { f.ok(f.apply(f.put("held", 1))) })
 }
 
 func TestWayBackGoesOnWithoutTheRightToMakeTemporaryObjects(t *testing.T) {
