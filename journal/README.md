@@ -53,6 +53,7 @@ Each entry is one design decision, with the options, their numbers and the choic
 - [How a gateway finds the live side](gateway-finding-the-live-side.md)
 - [A gateway reserves room for rows before it calls a side, and refuses by measured speed](gateway-memory-and-overload.md)
 - [The gateway takes the application's role on PostgreSQL, and checks its roles on MongoDB](gateway-rights.md)
+- [A second login for the work on rows](a-second-login-for-rows.md)
 - [The gateway reads the rights and the write block with each batch](the-gateway-reads-rights-with-each-batch.md)
 
 ## Rows, documents and schemas
