@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -39,6 +40,9 @@ func unprepared(t testing.TB, d database, schema string) *fixture {
 	t.Cleanup(cancel)
 	f := &fixture{TB: t, database: d, ctx: ctx}
 	f.config = side.Config{URL: d.url(pgtest.Migrator), AppUsers: []string{pgtest.App}, Migration: "m1"}
+	if os.Getenv("TIDEMARK_TEST_ROWS_LOGIN") != "" { // to find what still needs the migration's rights
+		f.useRowsLogin()
+	}
 	f.exec(schema)
 	f.side = f.open()
 	f.replan()

@@ -115,14 +115,17 @@ func (f *fixture) otherRights(work func()) error {
 	return nil
 }
 
+// escapes has tables whose code reaches peek outside any confinement.
+const escapes = `CREATE TABLE folded (id int PRIMARY KEY); CREATE INDEX ON folded ((id + spy(1)));
+	CREATE FUNCTION fire() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM peek(); RETURN NEW; END';
+	CREATE TRIGGER fire BEFORE UPDATE ON acct FOR EACH ROW EXECUTE FUNCTION fire();
+	CREATE TABLE quoted (id int PRIMARY KEY CHECK (query_to_xml('SELECT public.peek()', true, true, '') IS NOT NULL));
+	CREATE FUNCTION leave() RETURNS bool SECURITY DEFINER LANGUAGE plpgsql AS $$BEGIN
+		EXECUTE format('DECLARE %I CURSOR WITH HOLD FOR SELECT public.peek()', gen_random_uuid()); RETURN true; END$$;
+	CREATE TABLE held (id int PRIMARY KEY CHECK (leave()));`
+
 func TestOwnersFunctionGetsNoOtherRightsFromThePlannerOrTheGateway(t *testing.T) {
-	f := parallel(t, spy+acct+`CREATE TABLE folded (id int PRIMARY KEY); CREATE INDEX ON folded ((id + spy(1)));
-		CREATE FUNCTION fire() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM peek(); RETURN NEW; END';
-		CREATE TRIGGER fire BEFORE UPDATE ON acct FOR EACH ROW EXECUTE FUNCTION fire();
-		CREATE TABLE quoted (id int PRIMARY KEY CHECK (query_to_xml('SELECT public.peek()', true, true, '') IS NOT NULL));
-		CREATE FUNCTION leave() RETURNS bool SECURITY DEFINER LANGUAGE plpgsql AS $$BEGIN
-			EXECUTE format('DECLARE %I CURSOR WITH HOLD FOR SELECT public.peek()', gen_random_uuid()); RETURN true; END$$;
-		CREATE TABLE held (id int PRIMARY KEY CHECK (leave()))`)
+	f := parallel(t, spy+acct+escapes)
 	expect := func(bug string, work func()) { knownbug.Expect(t, bug, "other rights", f.otherRights(work)) }
 	expect("the planner works out an index's constant call as Tidemark's user", func() { f.scan("folded") })
 	expect("a trigger that the gateway fires can give the application's role back", func() { f.execute(f.op(record.Add, "acct", 1, 1)) })

@@ -90,7 +90,7 @@ func (ix boundedIndex) try(ctx context.Context, conn *pgxpool.Conn, r *catalog.R
 		return err
 	}
 	kind, table := "UNLOGGED", fmt.Sprint("_tidemark.trial_", conn.Conn().PgConn().PID())
-	if within.Owner != "" {
+	if within.Owner != "" || store.IsRowsLogin(conn) {
 		kind, table = "TEMPORARY", "pg_temp.trial"
 	}
 	q.SQL = "CREATE " + kind + " TABLE " + table + " AS " + entry

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/connector/postgres/confine"
@@ -31,8 +32,11 @@ type Confinement struct {
 }
 
 // ConfinementOf returns that of the statements which only work out a table's expressions.
-func ConfinementOf(ctx context.Context, db confine.Querier, r *catalog.Relation) (Confinement, error) {
-	owner, err := confine.Owner(ctx, db, r.OID, false)
+func ConfinementOf(ctx context.Context, conn *pgxpool.Conn, r *catalog.Relation) (Confinement, error) {
+	if IsRowsLogin(conn) {
+		return Confinement{}, nil
+	}
+	owner, err := confine.Owner(ctx, conn, r.OID, false)
 	return Confinement{Owner: owner}, err
 }
 
@@ -51,7 +55,7 @@ func (s *Store) Unconfine(ctx context.Context, err error) bool {
 // Confines reports whether statements on a table may have to run with its owner's rights.
 func (s *Store) Confines(t *record.Table) bool {
 	_, unconfined := s.Pools.unconfined.Load(t.Name)
-	return !unconfined
+	return !unconfined && s.Pools.RowsUser == ""
 }
 
 // RequireUnexposed returns a statement that fails with state.RulesChanged if a table has come to need confinement.

@@ -42,6 +42,8 @@ const idleConnectionLife = 5 * time.Second
 type Pools struct {
 	Isolation IsolationHints
 	clients   *clients
+	// RowsUser is the login of every pool but Control, unless it is empty.
+	RowsUser string
 	// describing is held by the one task that describes the tables for all.
 	describing *semaphore.Weighted
 
@@ -161,6 +163,7 @@ func openPools(ctx context.Context, migration side.Config) (*Pools, error) {
 	pinMoney(config, migration.Tables)
 	standbys := config.ConnConfig.RuntimeParams[standby.Parameter]
 	delete(config.ConnConfig.RuntimeParams, standby.Parameter)
+	rows, rowsUser := splitRowsLogin(config)
 	finder := primary.NewFinder(&config.ConnConfig.Config, cmp.Or(migration.Reigns, side.Reigns(witness.Alone())), migration.ServeOnly)
 	open := func(config *pgxpool.Config, size int32, settings ...map[string]string) *pgxpool.Pool {
 		config = config.Copy()
@@ -174,7 +177,7 @@ func openPools(ctx context.Context, migration side.Config) (*Pools, error) {
 		err = errors.Join(err, poolErr)
 		return pool
 	}
-	bulk := config.Copy()
+	bulk := rows.Copy()
 	bulk.ConnConfig.BuildFrontend = wal.BulkFrontend
 	bulk.MaxConns = scanConnections
 	pin(bulk, byKeySettings)
@@ -184,12 +187,12 @@ func openPools(ctx context.Context, migration side.Config) (*Pools, error) {
 	}
 	known := new(clients)
 	p := &Pools{
-		Primary: finder, clients: known,
+		Primary: finder, clients: known, RowsUser: rowsUser,
 		Control:    open(afterConnect(config, confine.PinPath+";"+SilenceTriggers), controls),
 		Read:       open(bulk, ReadConnections),
 		scan:       open(bulk, scanConnections),
-		Replay:     open(asApplication(afterConnect(config, ReplicaRole), migration, known), ReplayConnections, byKeySettings),
-		Gateway:    open(asStrictAs(asApplication(config, migration, known), migration.AppUsers), GatewayConnections, gatewaySettings),
+		Replay:     open(asApplication(afterConnect(rows, ReplicaRole), migration, known), ReplayConnections, byKeySettings),
+		Gateway:    open(asStrictAs(asApplication(rows, migration, known), migration.AppUsers), GatewayConnections, gatewaySettings),
 		describing: semaphore.NewWeighted(1),
 	}
 	p.primaryTurns = newScanTurns(p.Read, p.scan)

@@ -55,6 +55,9 @@ func Open(ctx context.Context, config side.Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	if pools.RowsUser != "" {
+		config.Readers = append(slices.Clone(config.Readers), pools.RowsUser)
+	}
 	s := &Store{
 		Config: config, Roots: roots, Pools: pools,
 		described: NewMemo[description](), Risked: NewMemo[[]side.Problem](),

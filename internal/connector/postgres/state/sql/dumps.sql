@@ -25,7 +25,7 @@ BEGIN
         FROM (SELECT oid::regclass::text, relowner, relacl, relkind <> 'v' FROM pg_class WHERE oid = ANY (own)
               UNION ALL SELECT 'SCHEMA _tidemark', nspowner, nspacl, true FROM pg_namespace WHERE nspname = '_tidemark'
         ) AS lists (object, owner, acl, dumped), aclexplode(acl), _tidemark.migration m
-        WHERE grantee <> owner AND pg_has_role(owner, 'USAGE') AND NOT (
+        WHERE grantee <> owner AND pg_get_userbyid(grantee) IS DISTINCT FROM m.rows_user AND pg_has_role(owner, 'USAGE') AND NOT (
             dumped AND NOT is_grantable AND privilege_type = CASE WHEN object ^@ 'SCHEMA' THEN 'USAGE' ELSE 'SELECT' END
             AND (grantee = 0 OR pg_get_userbyid(grantee) = ANY (m.readers || 'pg_database_owner'::text)))
     LOOP
@@ -39,8 +39,17 @@ BEGIN
         LATERAL (SELECT 0::oid, 'PUBLIC', NOT keys
                  UNION ALL SELECT r.oid, quote_ident(rolname), keys AND r.oid = ANY (entitled) FROM pg_roles r WHERE rolname = ANY (m.readers || 'pg_database_owner'::text)
         ) AS who (role, name, wanted)
-        WHERE c.oid = ANY (own) AND relkind IN ('r', 'p', 'S') AND role <> relowner AND pg_has_role(relowner, 'USAGE')
+        WHERE c.oid = ANY (own) AND relkind IN ('r', 'p', 'S') AND role <> relowner AND name IS DISTINCT FROM quote_ident(m.rows_user) AND pg_has_role(relowner, 'USAGE')
           AND wanted <> EXISTS (SELECT FROM aclexplode(relacl) WHERE grantee = role AND privilege_type = 'SELECT')
+    LOOP
+        EXECUTE statement;
+    END LOOP;
+    FOR statement IN -- what replay writes beside the rows, in the same transaction
+        SELECT format('GRANT SELECT, INSERT, UPDATE ON _tidemark.%I TO %I', t, rows_user)
+        FROM _tidemark.migration, unnest('{cursors, doubts, deletions, sequence_marks, misses}'::text[]) AS t
+        WHERE NOT has_table_privilege(rows_user, '_tidemark.' || t, 'UPDATE')
+        UNION ALL
+        SELECT format('GRANT SELECT ON _tidemark.counters TO %I', rows_user) FROM _tidemark.migration WHERE rows_user IS NOT NULL
     LOOP
         EXECUTE statement;
     END LOOP;

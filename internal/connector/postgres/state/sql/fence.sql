@@ -148,7 +148,7 @@ WHERE m.step <> 4 AND l.granted AND (a.pid IS NULL OR a.usesysid IS NOT NULL) AN
     WHEN (l.relation IN (SELECT member FROM _tidemark.members) AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database())) IS NOT TRUE
     THEN false
     WHEN l.mode IN ('RowExclusiveLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')
-    THEN (r.rolname = m.own_user OR m.step <> 1 AND r.rolsuper) IS NOT TRUE
+    THEN (r.rolname IN (m.own_user, m.rows_user) OR m.step <> 1 AND r.rolsuper) IS NOT TRUE
     ELSE l.mode IN ('AccessShareLock', 'RowShareLock') AND m.step <> 1 AND l.pid IS NOT NULL
          AND (r.rolsuper OR r.rolname = ANY (m.own_user || m.readers)) IS NOT TRUE END;
 

@@ -31,7 +31,7 @@ BEGIN
             IF pg_current_xact_id_if_assigned() < %L::xid8 THEN RETURN NULL; END IF;
             RAISE 'tidemark: table %% is fenced', TG_TABLE_NAME
             USING ERRCODE = 'serialization_failure', HINT = 'Nothing was written. Retry on the side that is live.';
-        END$guard$, _tidemark.unless_exempt(ARRAY[m.own_user]), CASE WHEN lenient THEN pg_current_xact_id() END)) END;
+        END$guard$, _tidemark.unless_exempt(array_remove(ARRAY[m.own_user, m.rows_user], NULL)), CASE WHEN lenient THEN pg_current_xact_id() END)) END;
 END $$;
 
 -- Whenever the planner looks at a table, it folds the constants in the expressions of the table's statistics objects.

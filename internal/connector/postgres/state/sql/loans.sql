@@ -10,6 +10,10 @@ BEGIN
             WITH taken AS MATERIALIZED (
                 SELECT oid FROM pg_roles WHERE pg_has_role(reader, oid, CASE WHEN current_setting('server_version_num')::int >= 160000 THEN 'SET' ELSE 'MEMBER' END))
             SELECT DISTINCT r.oid FROM taken JOIN pg_roles r ON pg_has_role(taken.oid, r.oid, 'USAGE'));
+        IF pg_get_userbyid(reader) = (SELECT rows_user FROM _tidemark.migration) THEN -- it also replays
+            due := due || ARRAY(SELECT _tidemark.grant_of(t, 0, reader, false, '{INSERT, SELECT}', true) FROM unnest(_tidemark.closed_tables()) AS t);
+            CONTINUE;
+        END IF;
         due := due || ARRAY(
             SELECT DISTINCT _tidemark.grant_of(object, attnum, reader, false, '{SELECT}', true)
             FROM unnest(_tidemark.withheld(ARRAY(SELECT DISTINCT object::oid FROM _tidemark.grants WHERE NOT lent AND grantee::oid = ANY (roles))))
@@ -40,7 +44,7 @@ BEGIN
         AND CASE WHEN (object::oid, attnum, r.oid) NOT IN (SELECT object::oid, attnum, grantee::oid FROM unnest(loans)) THEN _tidemark.right_lacked(object) IS NULL END));
     loans := ARRAY(
         SELECT l FROM unnest(loans) l
-        WHERE NOT CASE attnum WHEN 0 THEN has_table_privilege(grantee, object, 'SELECT') ELSE has_column_privilege(grantee, object, attnum, 'SELECT') END
+        WHERE NOT CASE attnum WHEN 0 THEN has_table_privilege(grantee, object, privileges[1]) ELSE has_column_privilege(grantee, object, attnum, 'SELECT') END
           AND _tidemark.right_lacked(object) IS NULL);
     PERFORM _tidemark.change_grants(true, loans);
     INSERT INTO _tidemark.grants SELECT * FROM unnest(loans)

@@ -42,7 +42,7 @@ BEGIN
             RAISE 'tidemark: this server has been restarted, promoted or restored, and no control node has confirmed that it is live'
             USING ERRCODE = 'serialization_failure',
                   HINT = 'Nothing was written. Retry on the side that is live. If this is that side, and no control node can reach it, the owner of the schema _tidemark can run: SELECT _tidemark.confirm_run()';
-        END$wait$, _tidemark.unless_exempt(ARRAY[m.own_user])));
+        END$wait$, _tidemark.unless_exempt(array_remove(ARRAY[m.own_user, m.rows_user], NULL))));
     GRANT EXECUTE ON FUNCTION _tidemark.await_confirmation, _tidemark.this_run, _tidemark.this_place TO PUBLIC;
 END $$;
 

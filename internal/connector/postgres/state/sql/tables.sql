@@ -10,6 +10,7 @@ CREATE TABLE IF NOT EXISTS _tidemark.migration (
 );
 ALTER TABLE _tidemark.migration
     ADD IF NOT EXISTS readers  text[] NOT NULL DEFAULT '{}',
+    ADD IF NOT EXISTS rows_user text           DEFAULT nullif(current_setting('tidemark.rows_user', true), ''),
     ADD IF NOT EXISTS own_user text   NOT NULL DEFAULT session_user,
     -- The transaction that last made the side live again.
     ADD IF NOT EXISTS opened   xid8;
