@@ -15,6 +15,9 @@ import (
 func (f *fixture) user(name, options string) string {
 	f.Helper()
 	name += "_" + f.name
+	if strings.Contains(f.config.URL, rowsUser) {
+		options = strings.Replace(options, "ROLE "+pgtest.Migrator, "ROLE "+pgtest.Migrator+", "+rowsUser, 1)
+	}
 	f.admin("CREATE USER " + name + " PASSWORD '" + pgtest.Password + "' " + options)
 	return name
 }
