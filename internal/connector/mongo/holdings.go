@@ -22,7 +22,7 @@ func (s *Side) Holdings(ctx context.Context) (map[string]string, error) {
 		return nil, err
 	}
 	first := slices.Min(slices.Collect(maps.Keys(catalog)))
-	found, err := s.DB.Collection(first).Aggregate(ctx, bson.A{store.Doc("$collStats", store.Doc()), store.Doc("$sort", store.Doc("host", 1))})
+	found, err := s.Tables[first].Aggregate(ctx, bson.A{store.Doc("$collStats", store.Doc()), store.Doc("$sort", store.Doc("host", 1))})
 	servers, err := store.All[struct{ Host string }](ctx, found, err)
 	held := map[string]string{}
 	for name, entry := range catalog {

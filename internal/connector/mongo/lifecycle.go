@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/connector/mongo/fence"
 	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
@@ -97,7 +98,7 @@ func (s *Side) begin(st *store.State) error {
 		return store.ErrOtherMigration
 	}
 	next := store.State{Migration: s.Config.Migration, Step: side.Standby, Plan: int64(s.Config.PlanRevision), PlanAlone: int64(s.Config.PlanRevision)}
-	next.Block, next.Asked = st.Block, true
+	next.Block, next.Asked, next.Private = st.Block, true, s.Config.Private
 	next.Block.Standing = s.Config.GatewayFence
 	if st.Revision > 0 {
 		next.Past = slices.Concat(st.Past, []string{st.Migration})
@@ -134,7 +135,10 @@ func (s *Side) enrol(ctx context.Context, st *store.State, tables []*record.Tabl
 			return err
 		}
 	}
-	return s.CreateCollections(ctx, tables)
+	if err := s.CreateCollections(ctx, tables); err != nil {
+		return err
+	}
+	return s.Screen(ctx)
 }
 
 // Rehearse checks the rights and the routers, and tries a transaction and the
@@ -171,6 +175,11 @@ func (s *Side) Rehearse(ctx context.Context) error {
 // ReadyToSeal restores the rules, makes the gateway's locks, raises the shutters, and turns post-images and validators on. That waits for every transaction on a
 // collection, a reader's too, and so must not be left to the pause.
 func (s *Side) ReadyToSeal(ctx context.Context) error {
+	if s.Config.Private {
+		return errors.New("the collections have their private names")
+	} else if err := retry.Quick.Times(ctx, 10, func() error { return s.Trade(ctx) }); err != nil {
+		return err
+	}
 	v, err := s.CurrentView(ctx, store.Scope{})
 	if err == nil {
 		err = s.ShelveLeft(ctx)
@@ -218,6 +227,16 @@ func (s *Side) end(ctx context.Context, live bool) (*store.State, error) {
 	v, err := s.View(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if v.In(s.Config.Migration) == nil && (v.Private || v.Trading) {
+		if _, err := s.ChangeState(ctx, func(st *store.State) error {
+			st.Trading = true
+			return st.In(s.Config.Migration)
+		}); err != nil {
+			return nil, err
+		} else if err := errors.Join(s.Barrier(ctx, access.Grace), s.Unscreen(ctx)); err != nil {
+			return nil, err
+		}
 	}
 	catalog, err := s.Catalog(ctx)
 	leavesCopy := true

@@ -18,6 +18,9 @@ func (s *Side) Reshape(ctx context.Context) error {
 	if err := s.ShelveLeft(ctx); err != nil {
 		return err
 	}
+	if err := s.Trade(ctx); err != nil {
+		return err
+	}
 	if err := s.DropOwnBars(ctx); err != nil {
 		return err
 	}

@@ -47,6 +47,8 @@ type Plan struct {
 	Stayed []string `json:"stayed,omitempty"`
 	// Bans bound the gateways on the target. They come from the source for the tables that move under `fence: gateway`, and pass from wave to wave.
 	Bans side.Bans `json:"bans,omitempty"`
+	// Private is the target's side.Config.Private.
+	Private bool `json:"private,omitempty"`
 	// Quiet has the latest run of revisions that the sides do not hear of.
 	Quiet QuietRevisions `json:"quiet,omitzero"`
 }
@@ -86,6 +88,7 @@ func (p *Plan) Config(role side.Role) side.Config {
 	return side.Config{
 		URL: endpoint.URL, AppUsers: endpoint.AppUsers, MovedUsers: movedUsers, Readers: endpoint.Readers, GatewayFence: endpoint.GatewayFence,
 		Migration: p.Migration, Tables: p.Tables, Excluded: p.File.ExcludeTables, Accepted: p.File.AcceptLost, PlanRevision: p.sidesRevision(), Placement: p.Placement, Place: place,
+		Private: p.Private && role == side.Target,
 	}
 }
 

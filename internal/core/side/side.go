@@ -67,6 +67,8 @@ type Config struct {
 	// PlanRevision rises whenever Tables change. A side may refuse for good a lower one
 	// than it has worked under, so it must be one that the control plane has stored.
 	PlanRevision uint64
+	// Private has a target that stands by keep its copy under other names than the application uses.
+	Private bool
 	// Placement is the same for both sides.
 	Placement Placement
 	// Witness, if set, makes what has a Witnessed side refuse the application on any

@@ -158,6 +158,9 @@ func keepNudging(advance func(context.Context) error, lull *side.Lull) (stop fun
 // logQuery asks for the key of each change that Tidemark did not make, and for some further fields.
 func (d *Database) logQuery(fields bson.D) changestream.Query {
 	names := slices.AppendSeq([]string{d.Control}, maps.Keys(d.Tables))
+	for name := range d.Tables {
+		names = append(names, changestream.PrivatePrefix+name)
+	}
 	// The name is computed so that its test stays where it is. The server would
 	// move it to the oplog scan, where it costs time for each table.
 	wanted := call.Doc("operationType", 1, "collection", call.Doc("$ifNull", bson.A{"$ns.coll", ""}), "to", 1, "documentKey", 1)

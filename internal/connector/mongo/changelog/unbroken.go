@@ -97,7 +97,7 @@ func (d *Database) readEveryShard(ctx context.Context, commit uint64) error {
 	return call.InParallel(ctx, slices.Collect(maps.Keys(d.Tables)), func(ctx context.Context, name string) error {
 		read := func(ctx context.Context) error {
 			// No shard can be ruled out for a range, and its index answers this one at once.
-			err := d.DB.Collection(name).FindOne(ctx, call.Doc("_id", call.Doc("$gt", bson.MinKey{}, "$lt", bson.MaxKey{}))).Err()
+			err := d.Tables[name].FindOne(ctx, call.Doc("_id", call.Doc("$gt", bson.MinKey{}, "$lt", bson.MaxKey{}))).Err()
 			return call.IgnoringError(err, mongo.ErrNoDocuments)
 		}
 		// A stale router's error would pass for one about the past.

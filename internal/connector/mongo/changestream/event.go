@@ -12,6 +12,9 @@ import (
 	"github.com/tidemark/tidemark/internal/core/record"
 )
 
+// PrivatePrefix begins the private name of a closed copy.
+const PrivatePrefix = mapping.ReservedPrefix + "_copy."
+
 // Event is a change event, as far as the query's pipeline leaves its fields.
 type Event struct {
 	Commit    uint64
@@ -37,6 +40,7 @@ type Event struct {
 	Stamp, Until uint64
 
 	renamedTo bson.Raw
+	private   bool
 	// token orders the events of one commit.
 	token []byte
 	bytes int
@@ -52,11 +56,18 @@ func (e *Event) Emptied(database string) []string {
 	if e.Operation != "drop" && e.Operation != "rename" {
 		return nil
 	}
+	if e.private && e.Operation == "drop" { // a decoy
+		return nil
+	}
 	if strings.HasPrefix(e.Collection, mapping.ReservedPrefix+".") { // a wipe has replaced a collection
 		return nil
 	}
 	if db, _ := e.renamedTo.Lookup("db").StringValueOK(); db == database {
-		return []string{e.Collection, e.renamedTo.Lookup("coll").StringValue()}
+		to := strings.TrimPrefix(e.renamedTo.Lookup("coll").StringValue(), PrivatePrefix)
+		if to == e.Collection { // a trade of names
+			return nil
+		}
+		return []string{e.Collection, to}
 	}
 	return []string{e.Collection}
 }
@@ -77,7 +88,8 @@ func parseEvent(raw bson.Raw) (e Event, err error) {
 		case "operationType":
 			e.Operation, _ = value.StringValueOK()
 		case "collection":
-			e.Collection, _ = value.StringValueOK()
+			name, _ := value.StringValueOK()
+			e.Collection, e.private = strings.CutPrefix(name, PrivatePrefix)
 		case "to":
 			e.renamedTo = inner
 		case "documentKey":

@@ -26,7 +26,7 @@ func Bypassing(ctx context.Context, except []string) context.Context {
 // Bypassed reports whether the context's writes bypass the collection's validator.
 func (c *Collection) Bypassed(ctx context.Context) bool {
 	except, bypassing := ctx.Value(bypassKey{}).([]string)
-	return bypassing && !slices.Contains(except, c.Name())
+	return bypassing && !slices.Contains(except, c.Table.Collection)
 }
 
 // withBypass returns a command that writes to the collection, as the context would have it sent.

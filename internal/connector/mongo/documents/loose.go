@@ -35,7 +35,7 @@ func (b *Bulk) looseKey(c *Collection) []string {
 	if c.LooseKey != nil {
 		return c.LooseKey
 	}
-	return b.Resharded[c.Name()]
+	return b.Resharded[c.Table.Collection]
 }
 
 func (b *Bulk) postpone(c *Collection, w looseWrite) {

@@ -24,7 +24,7 @@ func (s *Keeper) Fence(ctx context.Context, _ int) (side.Fence, error) {
 
 // KeepFence implements side.Keeper.
 func (s *Keeper) KeepFence(ctx context.Context) error {
-	return s.keep(ctx)
+	return errors.Join(s.keep(ctx), s.shaper.Trade(ctx))
 }
 
 // OpenSealed implements side.SealedOpener.

@@ -175,7 +175,7 @@ func (s *Keeper) MoveShutters(ctx context.Context, st *store.State, shut bool) (
 	return true, s.Unblocked(ctx, store.AbandonedAfter, func() error {
 		return store.InParallel(ctx, slices.Collect(maps.Keys(validators)), func(ctx context.Context, name string) (err error) {
 			if shut { // A collection with an index build is left to a later round.
-				_, err = store.Durably(ctx, s.DB, shape.Rules(name, validators[name]))
+				_, err = store.Durably(ctx, s.DB, shape.Rules(s.NameOf(name), validators[name]))
 				err = store.Ignoring(err, codeIndexBuilding)
 			} else {
 				err = s.unshut(ctx, name, validators[name], urgent)

@@ -122,6 +122,9 @@ type reader struct {
 
 func (s *Reader) newReader(ctx context.Context, t *record.Table, keysOnly bool) (*reader, error) {
 	v, err := s.ReadScope(ctx, store.Scope{Tables: []*record.Table{t}})
+	if err == nil {
+		err = s.Named(&v.State)
+	}
 	if err != nil {
 		return nil, err
 	}

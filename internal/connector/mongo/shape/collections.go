@@ -46,7 +46,7 @@ func (s *Shaper) CreateCollections(ctx context.Context, tables []*record.Table) 
 		return err
 	}
 	return store.InParallel(ctx, tables, func(ctx context.Context, t *record.Table) error {
-		if err := s.createCollection(ctx, t.Collection, shardKeyFor(s.CollectionOf(t))); err != nil {
+		if err := s.createCollection(ctx, s.NameOf(t.Collection), shardKeyFor(s.CollectionOf(t))); err != nil {
 			return fmt.Errorf("table %q: %w", t.Name, err)
 		}
 		return nil
@@ -61,7 +61,7 @@ func (s *Shaper) CreateMissing(ctx context.Context, tables []*record.Table) erro
 	}
 	slices.Sort(names)
 	return s.CreateCollections(ctx, slices.DeleteFunc(slices.Clone(tables), func(t *record.Table) bool {
-		_, exists := slices.BinarySearch(names, t.Collection)
+		_, exists := slices.BinarySearch(names, s.NameOf(t.Collection))
 		return exists
 	}))
 }
@@ -92,7 +92,7 @@ func (s *Shaper) SetImagesOf(ctx context.Context, collections []string, wanted b
 		} else if v.Migration != s.Config.Migration {
 			return store.ErrOtherMigration
 		}
-		_, err := store.Durably(ctx, s.DB, store.Doc("collMod", name, "changeStreamPreAndPostImages", store.Doc("enabled", enabled)))
+		_, err := store.Durably(ctx, s.DB, store.Doc("collMod", s.NameOf(name), "changeStreamPreAndPostImages", store.Doc("enabled", enabled)))
 		return err
 	})
 }
@@ -179,7 +179,7 @@ func (s *Shaper) ShardingObstacle(ctx context.Context, c *store.Collection) (str
 	if err != nil {
 		return "", err
 	}
-	key, err := ShardKeyIn(reports[c.Name()])
+	key, err := ShardKeyIn(reports[c.Table.Collection])
 	if key == nil || isShardedAsPlaced(c, key) {
 		return "", err
 	}

@@ -94,7 +94,7 @@ func (s *Shaper) admitLateRules(ctx context.Context, c *store.Collection, pass f
 		return &side.FencedError{Fence: v.Fence()}
 	}
 	still := func(c *store.Collection, entry store.CatalogEntry) LateRules { return rest(LateRulesOf(c, entry)) }
-	if err := s.ChangeValidators(ctx, &v.State, store.RefusesUnfit, map[string]*store.Collection{c.Name(): c}, still); err != nil {
+	if err := s.ChangeValidators(ctx, &v.State, store.RefusesUnfit, map[string]*store.Collection{c.Table.Collection: c}, still); err != nil {
 		return err
 	}
 	return pass()
@@ -102,5 +102,5 @@ func (s *Shaper) admitLateRules(ctx context.Context, c *store.Collection, pass f
 
 func (s *Shaper) lateRulesOf(ctx context.Context, c *store.Collection) (LateRules, error) {
 	catalog, err := s.CatalogOf(ctx, store.Doc("name", c.Name()))
-	return LateRulesOf(c, catalog[c.Name()]), err
+	return LateRulesOf(c, catalog[c.Table.Collection]), err
 }

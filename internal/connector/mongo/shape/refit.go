@@ -28,13 +28,13 @@ type ShardingReport struct {
 func (s *Shaper) ShardingReports(ctx context.Context, names ...string) (map[string][]ShardingReport, error) {
 	prefix, spaces := s.DB.Name()+".", bson.A{}
 	for _, name := range names {
-		spaces = append(spaces, prefix+name)
+		spaces = append(spaces, s.Namespace(name))
 	}
 	found, err := s.DB.Aggregate(ctx, bson.A{store.Doc("$listClusterCatalog", store.Doc()), store.Doc("$match", store.Doc("ns", store.Doc("$in", spaces)))})
 	reports, err := store.All[ShardingReport](ctx, found, err)
 	byName := map[string][]ShardingReport{}
 	for _, report := range reports {
-		name := report.Namespace[len(prefix):]
+		name := store.PublicName(report.Namespace[len(prefix):])
 		byName[name] = append(byName[name], report)
 	}
 	return byName, err

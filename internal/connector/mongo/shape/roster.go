@@ -73,8 +73,8 @@ func (r *roster) hasGivenUp(name string) bool {
 
 // readRoster returns an empty one for a table whose indexes have never changed.
 func (s *Shaper) readRoster(ctx context.Context, c *store.Collection) (r roster, err error) {
-	r.Collection = c.Name()
-	err = s.Control.FindOne(ctx, store.Doc("_id", s.ID("indexes", c.Name()))).Decode(&r)
+	r.Collection = c.Table.Collection
+	err = s.Control.FindOne(ctx, store.Doc("_id", s.ID("indexes", c.Table.Collection))).Decode(&r)
 	return r, call.IgnoringError(err, mongo.ErrNoDocuments)
 }
 
@@ -93,7 +93,7 @@ func (s *Shaper) changeRoster(ctx context.Context, c *store.Collection, change f
 			}
 			before := slices.Clone(r.Indexes)
 			if change(&r, st); !reflect.DeepEqual(before, r.Indexes) {
-				_, err = s.Control.ReplaceOne(ctx, store.Doc("_id", s.ID("indexes", c.Name())), r, options.Replace().SetUpsert(true))
+				_, err = s.Control.ReplaceOne(ctx, store.Doc("_id", s.ID("indexes", c.Table.Collection)), r, options.Replace().SetUpsert(true))
 			}
 			return err
 		},
@@ -132,7 +132,9 @@ func (s *Shaper) DropGivenUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return store.InParallel(ctx, rosters, func(ctx context.Context, r roster) error { return s.dropIndexes(ctx, r.Collection, r.hasGivenUp) })
+	return store.InParallel(ctx, rosters, func(ctx context.Context, r roster) error {
+		return s.dropIndexes(ctx, s.NameOf(r.Collection), r.hasGivenUp)
+	})
 }
 
 // AdmitStep lets a step's work go on until another caller has finished it.

@@ -65,7 +65,7 @@ func (s *Shaper) ChangeValidators(ctx context.Context, seen *store.State, level 
 		if err := s.confirmUnchanged(ctx, seen); err != nil {
 			return err
 		}
-		if _, err := store.Durably(ctx, s.DB, Rules(name, changes[name])); err != nil {
+		if _, err := store.Durably(ctx, s.DB, Rules(s.NameOf(name), changes[name])); err != nil {
 			return fmt.Errorf("set the validator of collection %q: %w", name, err)
 		}
 		return nil
@@ -237,7 +237,7 @@ func (s *Shaper) requireSpellings(ctx context.Context, c *store.Collection, st *
 		spellings = slices.DeleteFunc(fittingSpellings(c), func(s mapping.Spelling) bool { return s.Receipt })
 	}
 	if st.Step == side.Standby && len(c.Spellings(store.RefusesSourceSpellings)) > 0 {
-		if err := s.FitValidators(ctx, map[string]*store.Collection{c.Name(): c}); err != nil {
+		if err := s.FitValidators(ctx, map[string]*store.Collection{c.Table.Collection: c}); err != nil {
 			return err
 		}
 	}

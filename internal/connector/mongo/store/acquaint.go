@@ -28,7 +28,7 @@ func (s *Store) acquaint() {
 		_ = fanout.All(len(s.Config.Tables), acquaintingReads, func(i int) error { // Transactions get through without it, only later.
 			ctx, cancel := context.WithTimeout(context.Background(), acquaintingTime)
 			defer cancel()
-			return s.DB.Collection(s.Config.Tables[i].Collection).FindOne(ctx, Doc(), options.FindOne().SetProjection(IDOnly)).Err()
+			return s.CollectionOf(s.Config.Tables[i]).FindOne(ctx, Doc(), options.FindOne().SetProjection(IDOnly)).Err()
 		})
 		time.AfterFunc(acquaintingTime, func() { s.acquainting.Store(false) })
 	}()

@@ -18,6 +18,7 @@ type CatalogEntry struct {
 	Info    struct{ UUID bson.Binary }
 	Options struct {
 		ViewOn    string `bson:"viewOn"`
+		Pipeline  []bson.Raw
 		Capped    bool
 		Collation bson.Raw
 		Validator bson.Raw
@@ -25,8 +26,26 @@ type CatalogEntry struct {
 	}
 }
 
-// CatalogOf lists by name the collections and views that filter selects.
+// CatalogOf is Listing with each table's collection under its public name.
 func (s *Store) CatalogOf(ctx context.Context, filter bson.D) (map[string]CatalogEntry, error) {
+	if len(filter) == 1 && filter[0].Key == "name" {
+		if name, one := filter[0].Value.(string); one {
+			filter = Doc("name", s.NameOf(name))
+		}
+	}
+	catalog, err := s.Listing(ctx, filter)
+	for name := range s.planned {
+		if private := s.NameOf(name); private != name {
+			if delete(catalog, name); catalog[private].Name != "" {
+				catalog[name] = catalog[private]
+			}
+		}
+	}
+	return catalog, err
+}
+
+// Listing lists by name the collections and views that filter selects.
+func (s *Store) Listing(ctx context.Context, filter bson.D) (map[string]CatalogEntry, error) {
 	found, err := s.DB.ListCollections(ctx, filter)
 	entries, err := All[CatalogEntry](ctx, found, err)
 	byName := make(map[string]CatalogEntry, len(entries))
@@ -37,11 +56,11 @@ func (s *Store) CatalogOf(ctx context.Context, filter bson.D) (map[string]Catalo
 }
 
 // Namespace returns a collection's name with its database's.
-func (s *Store) Namespace(collection string) string { return s.DB.Name() + "." + collection }
+func (s *Store) Namespace(collection string) string { return s.DB.Name() + "." + s.NameOf(collection) }
 
 // IsEmpty reports whether a collection has no document.
 func (s *Store) IsEmpty(ctx context.Context, collection string) (bool, error) {
-	err := s.DB.Collection(collection).FindOne(ctx, Doc(), options.FindOne().SetProjection(IDOnly)).Err()
+	err := s.DB.Collection(s.NameOf(collection)).FindOne(ctx, Doc(), options.FindOne().SetProjection(IDOnly)).Err()
 	return errors.Is(err, mongo.ErrNoDocuments), IgnoringErr(err, mongo.ErrNoDocuments)
 }
 

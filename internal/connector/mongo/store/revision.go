@@ -24,6 +24,14 @@ func (s *Store) Outdated(st *State) bool {
 // PlanOf fails unless the state is at the caller's revision of the plan, and no work under an earlier one can commit.
 // Any revision may tidy up after the end, since the control nodes may have gone back to an earlier one.
 func (s *Store) PlanOf(st *State) error {
+	if err := s.RevisionOf(st); err != nil {
+		return err
+	}
+	return s.Named(st)
+}
+
+// RevisionOf is PlanOf for a caller that needs no collection.
+func (s *Store) RevisionOf(st *State) error {
 	switch {
 	case st.In(s.Config.Migration) != nil:
 		return nil

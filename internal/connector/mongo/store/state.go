@@ -80,6 +80,9 @@ type State struct {
 	Dropping []string `bson:"dropping,omitempty"`
 	// Displaced has the names from which this migration has taken a placeholder. Each gets one again if it is aborted, or fails to start.
 	Displaced []string `bson:"displaced,omitempty"`
+	// Private says which names the collections have, unless Trading says that some have the others.
+	Private bool `bson:"private,omitempty"`
+	Trading bool `bson:"trading,omitempty"`
 	// Users has the roles that the fence has taken from each user.
 	Users []access.User `bson:"users"`
 	// Past names the earlier migrations, which must not be prepared again.

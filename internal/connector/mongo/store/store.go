@@ -73,7 +73,8 @@ type Store struct {
 	Sessions    *session.Pool
 	acquainting atomic.Bool
 	// Tables holds Config.Tables by collection name.
-	Tables map[string]*Collection
+	Tables  map[string]*Collection
+	planned map[string]bool
 	// known is a recent view, for the transactions that stay away from home.
 	known atomic.Pointer[View]
 	// announcing has one goroutine at a time announce the plan.
@@ -122,12 +123,16 @@ func Open(ctx context.Context, config side.Config) (*Store, error) {
 		s.Close()
 		return nil, fmt.Errorf("connect to MongoDB: %w", err)
 	}
+	s.planned = map[string]bool{}
+	for _, t := range config.Tables {
+		s.planned[t.Collection] = true
+	}
 	widest := s.Control
 	s.Tables = make(map[string]*Collection, len(config.Tables))
 	for _, t := range config.Tables {
 		c := s.CollectionOf(t)
 		if s.Tables[t.Collection] = c; s.Sharded() && c.Place.ShardKey != nil {
-			widest = s.DB.Collection(t.Collection)
+			widest = c.Collection.Collection
 		}
 	}
 	s.Sessions = session.NewPool(widest, s.Sharded())
@@ -168,6 +173,7 @@ func (s *Store) CollectionOf(t *record.Table) *Collection {
 		return c
 	}
 	c := &Collection{Collection: documents.Of(s.DB, t)}
+	c.Collection.Collection = s.DB.Collection(s.NameOf(t.Collection))
 	if c.Place = placement.Of(t, c.Codec, s.Config.Placement, s.Sharded()); c.Place.Loose {
 		c.LooseKey = c.Place.ShardKey.Paths(c.Codec)
 	} else if paths := c.Place.ShardKey.Paths(c.Codec); len(paths) > 0 && paths[0] != "_id" {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/chansync"
@@ -36,6 +37,8 @@ type Follower struct {
 	revising chansync.Lock
 	// unpadded has, for each change that is being padded, the rest of its table. It is used while revising.
 	unpadded map[string]side.Range
+	// shown is when a switch was last in sight.
+	shown atomic.Int64
 }
 
 // New returns a term's follower.
@@ -48,6 +51,7 @@ func (f *Follower) Start(ctx context.Context) {
 	f.term.Loop(ctx,
 		duty.Chore{What: "check the schema", Every: schemaInterval, Do: f.Inspect},
 		duty.Chore{What: "check the target's indexes and validators", Every: schemaInterval, Do: f.undoLateWork},
+		duty.Chore{What: "hide the closed copy", Every: releaseInterval, Do: f.hideCopy},
 		duty.Chore{What: "complete an earlier release's leaves", Every: schemaInterval, Do: f.completeLeaves},
 		duty.Chore{What: "close the collections of tables that have left", Every: schemaInterval, Do: f.yieldAgain},
 		duty.Chore{What: "lift the fence from tables outside the plan", Every: releaseInterval, ByTables: true, Do: f.release})

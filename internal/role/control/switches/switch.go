@@ -100,6 +100,13 @@ func (s *Switcher) Switch(ctx context.Context, request api.SwitchRequest) (api.S
 		return report, s.noteRefusal(ctx, request, err)
 	}
 	_ = s.schema.CatchUp(ctx) // If this fails, awaitClearance still finds the change.
+	if request.To == side.Target {
+		if _, err := s.awaitUnblocked(ctx, request); err != nil {
+			return report, s.noteRefusal(ctx, request, err)
+		} else if err := s.schema.ShowCopy(ctx); err != nil {
+			return report, err
+		}
+	}
 	o.tables = new(schema.Guard)
 	now, err := s.awaitClearance(ctx, o, &report)
 	if err == nil && !request.DryRun && now.Direction.Standby.As.Noter != nil {

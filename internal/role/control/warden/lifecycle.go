@@ -40,6 +40,7 @@ func (w *Warden) prepare(ctx context.Context, s side.Side, id string, role side.
 // unless that would open a side which went back to before it was live, or leave one open with older fields.
 func (w *Warden) Discharge(ctx context.Context, state *plan.State, p *plan.Plan, role side.Role) error {
 	config := p.Config(role)
+	config.Private = false // Retire takes the names back.
 	config.NeverRan, config.CopySpent = state.LastJob == 0, state.CopySpent
 	return w.with(ctx, config, func(s side.Side) error {
 		if _, err := s.Fence(ctx, 0); errors.Is(err, side.ErrNotPrepared) {

@@ -92,6 +92,7 @@ func migratorPrivileges(database string) bson.A {
 		on(bson.M{"cluster": true}, "appendOplogNote", "inprog", "invalidateUserCache", "killAnySession", "killop", "viewUser"),
 		on(bson.M{"cluster": true}, "getDefaultRWConcern", "replSetGetConfig"),
 		on(bson.M{"db": database, "collection": ""}, "bypassDocumentValidation", "collMod", "enableSharding"),
+		on(bson.M{"db": database, "collection": "system.views"}, "dropCollection"),
 		on(bson.M{"db": "admin", "collection": ""}, "viewRole", "viewUser"),
 		on(bson.M{"db": "config", "collection": "mongos"}, "find"),
 		on(bson.M{"db": "config", "collection": "shards"}, "find"),
