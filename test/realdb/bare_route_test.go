@@ -159,13 +159,41 @@ func TestDriverThatFollowsTheRouteIsRefusedATableThatStaysBehind(t *testing.T) {
 
 // An application that makes its collections ahead of their use has the name first.
 func TestDriverIsRefusedATableThatStaysBehindAnEmptyCollection(t *testing.T) {
-	m := migrate(t, setup{schema: acct})
+	m := migrate(t, setup{schema: acct, file: "exclude_tables: [tmp*]"})
 	m.cutover()
 	m.ok(m.app.CreateCollection(t.Context(), "jobs"))
 	m.sql(jobsTable)
-	m.awaitLooks(2)
+	m.awaitBareRoute(`table \"jobs\" stays on the source`)
+	m.awaitRouteOf("jobs", "source")
+	m.awaitRouteOf("acct", "target")
+	m.ok(m.app.Collection("jobs").Drop(t.Context()))
 	m.awaitBareRoute(`"live":"target"`)
-	knownbug.Expect(t, "a driver finds no row of a new table that stays on the source", "no documents", m.app.Collection("jobs").FindOne(t.Context(), bson.M{}).Err())
+	m.wantBarred(true, "jobs")
+
+	m.insert("tmp_log", bson.M{"_id": 1})
+	m.sql("CREATE TABLE tmp_log (id int PRIMARY KEY)")
+	m.awaitBareRoute(noOneSide)
+	m.sql("DROP TABLE tmp_log")
+	m.awaitBareRoute(`"live":"target"`)
+	m.ok(m.app.Collection("tmp_log").Drop(t.Context()))
+	m.rollback()
+	m.awaitBareRoute(`"live":"source"`)
+}
+
+// The leader bars a name only when it looks, and it no longer looks once the migration has finished.
+func TestDriverIsRefusedATableThatTheLeaderHasNotSeen(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	m.cutover()
+	const bug = "a driver finds no row of a new table that stays on the source"
+	m.betweenLooks(func() {
+		m.sql("CREATE TABLE fees AS SELECT 1 AS id")
+		knownbug.Expect(t, bug, "no documents", m.app.Collection("fees").FindOne(t.Context(), bson.M{}).Err())
+	})
+	m.sql("DROP TABLE fees")
+	m.cli.Must("finish")
+	m.sql(jobsTable)
+	m.awaitBareRoute(`"live":"target"`)
+	knownbug.Expect(t, bug+", after finish", "no documents", m.app.Collection("jobs").FindOne(t.Context(), bson.M{}).Err())
 }
 
 func TestRouteForgetsALeftCollectionOnceATableHasItsName(t *testing.T) {

@@ -65,15 +65,23 @@ func TestRepairOfAnImportedRowMovesNoSequence(t *testing.T) {
 
 // The record is emptied, as it is until the read after the cutover has come to a large table.
 func TestRowThatIsLostBeforeItsTableIsReadMovesNoSequence(t *testing.T) {
-	m := migrate(t, setup{schema: "CREATE TABLE pay (id int PRIMARY KEY, slip serial); INSERT INTO pay VALUES (1, DEFAULT), (2, 1000000)"})
+	m := migrate(t, setup{schema: `CREATE SEQUENCE down INCREMENT -2; CREATE TABLE pay (id int PRIMARY KEY, slip serial, back int DEFAULT nextval('down'));
+		INSERT INTO pay VALUES (1, DEFAULT, DEFAULT), (2, 1000000, -7)`})
 	m.cutover()
-	m.awaitTrue("(SELECT count(imported) = 1 FROM _tidemark.counters)")
+	m.awaitTrue("(SELECT count(imported) = 2 FROM _tidemark.counters)")
+	m.insert("pay", bson.M{"_id": 3, "slip": 2, "back": -3})
 	m.asAdmin("DELETE FROM pay WHERE id = 2; UPDATE _tidemark.counters SET imported = NULL")
+	m.awaitTrue("(SELECT count(imported) = 2 FROM _tidemark.counters)")
 	m.cli.Must("recopy", "pay")
-	m.awaitTrue("(SELECT count(*) = 2 FROM pay)")
+	m.awaitTrue("(SELECT count(*) = 3 FROM pay)")
 	m.awaitSchema()
+	m.awaitBlocker("down would go from -3 to -7; public.pay_slip_seq would go from 2 to 1000000")
+	m.cli.Refused("confirm_numbers", "rollback")
+	m.asAdmin("SELECT _tidemark.confirm_numbers('pay_slip_seq', 0)") // which is too low, and unmarks nothing that the log had
+	m.cli.Refused("confirm_numbers", "rollback")
+	m.asAdmin("SELECT _tidemark.confirm_numbers('down', -7)")
 	m.rollback()
-	knownbug.Expect(t, "a repair of a row that was lost before its table was read moves a sequence to an imported number", "(1000001)", lacking("(2)", m.text("SELECT nextval('pay_slip_seq')")))
+	m.wantRows("SELECT nextval('pay_slip_seq'), nextval('down')", "(3,-9)")
 }
 
 // loseNumber has the target give out the number 2 in a part of its log that is then lost.

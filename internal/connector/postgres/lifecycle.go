@@ -135,6 +135,9 @@ func (s *Side) Rehearse(ctx context.Context) error {
 	}
 	if fence.Step == side.Standby {
 		s.SearchImported(ctx)
+		if err := s.RequireKnownNumbers(ctx); err != nil {
+			return err
+		}
 	}
 	return s.Vet(ctx)
 }

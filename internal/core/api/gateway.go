@@ -47,6 +47,8 @@ type Route struct {
 	Migration    string     `json:"migration"`
 	PlanRevision uint64     `json:"plan_revision"`
 	Stage        plan.Stage `json:"stage"`
+	// OnBothSides is the first of the state's.
+	OnBothSides string `json:"on_both_sides,omitempty"`
 }
 
 // TrafficReply keeps a gateway's reports in step with the throttle's ticks.

@@ -240,6 +240,9 @@ func (l *lane) commitAlone(ctx context.Context, writes []side.Change, through si
 }
 
 func (l *lane) rewrite(ctx context.Context, changes []side.Change) ([]side.Rejection, error) {
+	for i := range changes {
+		changes[i].Repair = true
+	}
 	by := l.alone()
 	by.yields = len(l.part.lanes) > 1 && len(changes) > 0
 	rejected, err := l.commitRepairs(ctx, by, changes)

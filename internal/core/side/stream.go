@@ -97,6 +97,8 @@ type Change struct {
 	Existed bool
 	// Inserted says that it had none, if the log tells. Only a target's log need.
 	Inserted bool
+	// Repair says that a comparison has brought the change, and not the log.
+	Repair bool
 	// Reread says that the log lacked part of the change, which was taken from the table as it was later. Another reading may differ.
 	Reread   bool
 	Table    *record.Table // one of Config.Tables

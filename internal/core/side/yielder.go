@@ -13,7 +13,8 @@ type Yielder interface {
 	YieldAgain(ctx context.Context, collections []string) error
 	// Bar has the side refuse everybody under those of some names that no collection has, and frees the names of earlier calls that are not among them.
 	// Reshape frees one for a table that joins. Until then a Lookup finds no row of that table.
-	Bar(ctx context.Context, collections []string) error
+	// It returns the names that a collection has.
+	Bar(ctx context.Context, collections []string) (taken []string, _ error)
 	// Holds reports false for the collection of a table that has left, whatever Config.PlanRevision is.
 	Holds(ctx context.Context, collection string) (bool, error)
 	// Planned stores Config.PlanRevision, unless the side has had a later one, and returns the collections of the latest.

@@ -127,10 +127,14 @@ func (n *Node) route(ctx context.Context, request api.RouteRequest) (api.Route, 
 }
 
 func routeOf(state records.Snapshot) api.Route {
-	return api.Route{
+	route := api.Route{
 		Revision: state.Serial, Live: state.Live, Attempt: state.Epoch, Switching: state.Switch != nil,
 		Migration: state.Migration, PlanRevision: state.PlanRevision, Stage: state.Stage,
 	}
+	if len(state.OnBothSides) > 0 {
+		route.OnBothSides = state.OnBothSides[0]
+	}
+	return route
 }
 
 func (n *Node) plan(ctx context.Context, _ []byte) ([]byte, error) {

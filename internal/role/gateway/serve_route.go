@@ -61,6 +61,9 @@ func (g *gateway) serveRoute(w http.ResponseWriter, r *http.Request) *wire.Error
 		}
 	case p != nil && (p.LeavesTables() && (state.Stage != plan.Ended || state.Live == side.Target) || state.Live == side.Source && len(p.MovedNames()) > 0):
 		return wire.Errorf(wire.CodeInvalid, "the tables move in waves, or some stay on the source, so no one side serves them all; ask for /v1/route?table=NAME")
+	case state.OnBothSides != "" && (state.Stage != plan.Ended || state.Live == side.Target):
+		return wire.Errorf(wire.CodeInvalid, "table %q stays on the source, and the target has a collection of that name, so no one side serves them all; "+
+			"ask for /v1/route?table=NAME, or drop or rename one of the two", state.OnBothSides)
 	}
 	reply(w, body)
 	return nil

@@ -22,9 +22,9 @@ const (
 func isBar(e store.CatalogEntry) bool { return strings.HasPrefix(e.Options.ViewOn, barSource) }
 
 // Bar implements side.Yielder.
-func (s *Shaper) Bar(ctx context.Context, collections []string) error {
+func (s *Shaper) Bar(ctx context.Context, collections []string) (taken []string, _ error) {
 	if len(collections) == 0 && s.barsNone.Load() {
-		return nil
+		return nil, nil
 	}
 	s.barsNone.Store(false)
 	catalog, err := s.Catalog(ctx)
@@ -32,18 +32,25 @@ func (s *Shaper) Bar(ctx context.Context, collections []string) error {
 		err = s.dropBars(ctx, catalog, func(name string) bool { return !slices.Contains(collections, name) })
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	s.barsNone.Store(len(collections) == 0)
-	free := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(collections))), func(name string) bool {
-		return catalog[name].Name != "" || s.Tables[name] != nil || strings.HasPrefix(name, mapping.ReservedPrefix) || strings.HasPrefix(name, "system.")
-	})
-	if len(free) == 0 {
-		return nil
-	} else if _, err := s.CurrentView(ctx, store.Scope{}); err != nil {
-		return err
+	var free []string
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(collections))) {
+		switch {
+		case s.Tables[name] != nil || strings.HasPrefix(name, mapping.ReservedPrefix) || strings.HasPrefix(name, "system."):
+		case catalog[name].Name == "":
+			free = append(free, name)
+		case !Placeholder(catalog[name]):
+			taken = append(taken, name)
+		}
 	}
-	return store.InParallel(ctx, free, func(ctx context.Context, name string) error {
+	if len(free) == 0 {
+		return taken, nil
+	} else if _, err := s.CurrentView(ctx, store.Scope{}); err != nil {
+		return nil, err
+	}
+	return taken, store.InParallel(ctx, free, func(ctx context.Context, name string) error {
 		// The application may have just taken the name, and nobody can use one that MongoDB refuses.
 		return store.Ignoring(s.createRefusingView(ctx, name, barSource+rand.Text(), BarText), store.CodeNamespaceExists, store.CodeInvalidNamespace)
 	})

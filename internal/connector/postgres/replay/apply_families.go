@@ -224,7 +224,7 @@ func (d *difference) pairMoves() {
 }
 
 func (d *difference) write(c child, change side.Change) {
-	change.Table, change.Key = c.table, c.key
+	change.Table, change.Key, change.Repair = c.table, c.key, c.root.Repair
 	d.writes, d.roots[c.id()] = append(d.writes, change), c.root
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/connector/postgres/rules"
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/connector/postgres/store"
 	"github.com/tidemark/tidemark/internal/connector/postgres/value"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -19,32 +20,37 @@ import (
 // markNumbers takes the FROM item, the numbers in it, the test of whether the row has the number already, and then the constants.
 // Eight bands to each doubling of the distance keep a far number apart from the rest.
 const markNumbers = `
-	INSERT INTO _tidemark.sequence_marks AS m (stream, lane, sequence, band, low, high, lowest, highest, relation, attribute, seen_table, seen_name)
-	SELECT %[4]d, %[5]d, seqrelid, ceil(8::float8 * ln(greatest(ahead, 0) + 1::float8) / ln(2::float8)), min(number), max(number), '%[7]d', '%[8]d', %[9]d::oid, %[10]d, %[9]d::oid, %[11]s
+	INSERT INTO _tidemark.sequence_marks AS m (stream, lane, sequence, band, low, high, lowest, highest, relation, attribute, seen_table, seen_name, repaired)
+	SELECT %[4]d, %[5]d, seqrelid, ceil(8::float8 * ln(greatest(ahead, 0) + 1::float8) / ln(2::float8)), min(number), max(number), '%[7]d', '%[8]d', %[9]d::oid, %[10]d, %[9]d::oid, %[11]s, %[12]s
 	FROM %[1]s, pg_catalog.pg_sequence,
 	     LATERAL (SELECT %[2]s, sign(seqincrement::float8) * (%[2]s::numeric - (SELECT _tidemark.last_value(%[6]d)::numeric))::float8) AS given (number, ahead)
 	WHERE seqrelid = %[6]d AND number BETWEEN seqmin AND seqmax AND (ahead < 0 OR NOT %[3]s)
 	GROUP BY 3, 4
 	ON CONFLICT (stream, lane, sequence, relation, attribute, band) DO UPDATE SET low = least(m.low, excluded.low), high = greatest(m.high, excluded.high),
-		lowest = least(m.lowest, excluded.lowest), highest = greatest(m.highest, excluded.highest)
-	WHERE excluded.low < m.low OR excluded.high > m.high`
+		lowest = least(m.lowest, excluded.lowest), highest = greatest(m.highest, excluded.highest), repaired = m.repaired + excluded.repaired
+	WHERE excluded.low < m.low OR excluded.high > m.high OR excluded.repaired > 0`
 
 // planMarks returns the steps that mark a batch's sequences. They come first, while the old rows are still there.
 func (s *Receiver) planMarks(ctx context.Context, batch side.Batch) (steps []step, _ error) {
-	places := map[*record.Table]int{}
+	type kind struct {
+		table   *record.Table
+		repairs bool
+	}
+	places := map[kind]int{}
 	for i, changes := range [][]side.Change{batch.Changes, batch.Passed} {
 		for _, c := range changes {
 			passed := i > 0
 			if passed && c.Kind != side.Put {
 				continue
 			}
-			place, known := places[c.Table]
+			k := kind{c.Table, c.Repair}
+			place, known := places[k]
 			if !known {
 				table, err := s.replayedAs(ctx, c.Table)
 				if err != nil {
 					return nil, err
 				}
-				place, places[c.Table], steps = len(steps), len(steps), append(steps, step{table: table, marks: &batch.Lane, repairs: len(batch.Passed) == 0 && batch.From.Position == batch.To.Position})
+				place, places[k], steps = len(steps), len(steps), append(steps, step{table: table, marks: &batch.Lane, repairs: k.repairs})
 			}
 			// A key is marked by its write or its delete, whatever was folded into that.
 			if slices.ContainsFunc(steps[place].table.counters, func(n rules.Counter) bool { return !passed || !slices.Contains(c.Table.Key, n.Column) }) {
@@ -53,6 +59,12 @@ func (s *Receiver) planMarks(ctx context.Context, batch side.Batch) (steps []ste
 		}
 	}
 	return slices.DeleteFunc(steps, func(s step) bool { return len(s.changes) == 0 }), nil
+}
+
+// RequireKnownNumbers fails while only the operator can say how far a sequence has to move.
+func (s *Receiver) RequireKnownNumbers(ctx context.Context) error {
+	_, err := s.Pools.Control.Exec(ctx, "SELECT _tidemark.require_known_numbers()")
+	return state.Translate(err)
 }
 
 func (t *replayed) markSequences(lane side.Lane, repairs bool, changes []side.Change) (queries []store.Query, err error) {
@@ -66,14 +78,16 @@ func (t *replayed) markSequences(lane side.Lane, repairs bool, changes []side.Ch
 		if err != nil {
 			return nil, err
 		}
+		index, repaired := lane.Index, "0"
 		if repairs { // The row may have been lost here.
+			index, repaired = -1-index, "count(DISTINCT number)"
 			had = fmt.Sprintf("(%s OR %s OPERATOR(pg_catalog.<@) (SELECT coalesce(pg_catalog.range_agg(imported), '{}') FROM _tidemark.counters WHERE (relation::oid, sequence::oid) = (%d::oid, %d::oid)))", had, number, t.OID, counter.Sequence)
 		}
 		column := t.Table.Columns[counter.Column]
 		q.Args = append(q.Args, []byte(column.Name))
 		lowest, highest := counter.Range(column.Type)
-		q.SQL = fmt.Sprintf(markNumbers, from, number, had, lane.Stream, lane.Index, counter.Sequence, lowest, highest,
-			t.OID, column.Number, fmt.Sprintf("$%d::name", len(q.Args)))
+		q.SQL = fmt.Sprintf(markNumbers, from, number, had, lane.Stream, index, counter.Sequence, lowest, highest,
+			t.OID, column.Number, fmt.Sprintf("$%d::name", len(q.Args)), repaired)
 		queries = append(queries, q)
 	}
 	return queries, nil

@@ -25,6 +25,19 @@ func (e CollectionsSeen) apply(c *Change) error {
 	return nil
 }
 
+// NamesShared lists the target's collections that have the name of a table which stays on the source.
+type NamesShared struct{ Names []string }
+
+func (e NamesShared) apply(c *Change) error {
+	if c.Switch != nil || slices.Equal(c.OnBothSides, e.Names) {
+		return errNoChange
+	}
+	if c.OnBothSides = e.Names; len(e.Names) > 0 {
+		c.Note = "the route needs a table, since the target has a collection for each of these that stay on the source: " + strings.Join(e.Names, ", ")
+	}
+	return nil
+}
+
 // LeftBehind is the operator's word that some collections or tables stay where they are.
 type LeftBehind struct {
 	Names []string

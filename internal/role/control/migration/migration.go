@@ -28,7 +28,7 @@ var _ = []Event{
 	PastFound{},
 	JobDone{}, SweepAsked{}, Swept{},
 	ShardFaulted{}, SourceReopened{}, FencesAhead{}, Halted{},
-	Revised{}, CollectionsSeen{}, LeftBehind{},
+	Revised{}, CollectionsSeen{}, NamesShared{}, LeftBehind{},
 	SwitchBegun{}, SwitchFenced{}, SwitchGivenUp{}, SwitchCarriedOut{},
 	TargetClosed{}, StrandedListed{}, StrandedDismissed{}, TargetRejoined{},
 	DamageFound{}, SidesEqual{}, LostRowsAccepted{}, LostRowsAcceptedAfterEnd{}, LossAccepted{}, WrongVersionsFound{},

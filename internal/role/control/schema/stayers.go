@@ -9,11 +9,13 @@ import (
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/spec"
+	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
 // This file deals with a table that is made after the start and stays on the source. The route without a table goes on naming
 // the live side, since that table may be a backup which no application uses. So the target refuses whoever does ask it for the table.
+// If a collection has the name, the target cannot, and somebody does use it. Then that route is refused.
 
 // barStayers has the target refuse the collections of the tables that the file does not ask for, and of those that it does and that cannot join.
 func (f *Follower) barStayers(ctx context.Context, now schedule.Situation, unjoinable []*record.Table) {
@@ -23,7 +25,13 @@ func (f *Follower) barStayers(ctx context.Context, now schedule.Situation, unjoi
 	}
 	collections, err := stayers(ctx, now, unjoinable)
 	if err == nil {
-		err = f.whilePlanStands(ctx, now, func(ctx context.Context) error { return target.Bar(ctx, collections) })
+		err = f.whilePlanStands(ctx, now, func(ctx context.Context) error {
+			taken, err := target.Bar(ctx, collections)
+			if err != nil || slices.Equal(taken, now.State.OnBothSides) {
+				return err
+			}
+			return f.term.Decide(ctx, now, migration.NamesShared{Names: taken})
+		})
 	}
 	f.term.Keep(ctx, "close the collections of new tables that stay on the source", err)
 }

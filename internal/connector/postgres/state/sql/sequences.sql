@@ -14,6 +14,8 @@ ALTER TABLE _tidemark.sequence_marks
     ADD IF NOT EXISTS relation regclass NOT NULL DEFAULT 0, ADD IF NOT EXISTS attribute int NOT NULL DEFAULT 0,
     -- A dump gives the table another OID and closes the gaps between its columns' numbers. The column is then known by its name.
     ADD IF NOT EXISTS seen_table oid, ADD IF NOT EXISTS seen_name name,
+    -- How many numbers repairs have brought, on which the operator has yet to rule. Repairs have marks of their own, under negative lanes.
+    ADD IF NOT EXISTS repaired bigint NOT NULL DEFAULT 0,
     ALTER low TYPE bigint, ALTER high TYPE bigint, -- which drops the statistics that an earlier format had of them
     ALTER sequence TYPE regclass, DROP CONSTRAINT IF EXISTS sequence_marks_pkey, ADD PRIMARY KEY (stream, lane, sequence, relation, attribute, band);
 -- Earlier formats did not name the column. It is most likely the sequence's owner.
@@ -55,7 +57,8 @@ END;
 -- A mark holds for its own sequence, and for any that has come to fill its column since, as when a serial becomes an identity.
 -- An heir must also pass all that its forerunner had given. A column that has been widened no longer has the limits of its earlier marks.
 CREATE VIEW _tidemark.marks_by_sequence AS
-SELECT filler.sequence, low, high, min(lowest) FILTER (WHERE narrow) OVER of_column AS lowest, max(highest) FILTER (WHERE narrow) OVER of_column AS highest
+SELECT filler.sequence, low, high, min(lowest) FILTER (WHERE narrow) OVER of_column AS lowest, max(highest) FILTER (WHERE narrow) OVER of_column AS highest,
+       relation, m.sequence AS marked, repaired
 FROM _tidemark.sequence_marks m
 LEFT JOIN pg_attribute a ON (attrelid, attname) = (relation, seen_name) AND attrelid <> seen_table,
 LATERAL (SELECT m.sequence::oid UNION SELECT * FROM _tidemark.fillers(relation, coalesce(attnum, attribute))) AS filler (sequence),
@@ -63,10 +66,10 @@ LATERAL (SELECT NOT EXISTS (SELECT FROM pg_attribute now WHERE (now.attrelid, no
                             AND now.atttypid IN ('int8'::regtype, 'numeric'::regtype))) AS still (narrow)
 WINDOW of_column AS (PARTITION BY filler.sequence, relation, attribute)
 UNION ALL
-SELECT heir, low, high, lowest, highest FROM _tidemark.sequence_marks m
+SELECT heir, low, high, lowest, highest, m.relation, m.sequence, repaired FROM _tidemark.sequence_marks m
 JOIN _tidemark.heirs h ON (h.relation, h.column_name, h.sequence) = (m.relation, m.seen_name, m.sequence)
 UNION ALL
-SELECT heir, CASE WHEN way > 0 THEN seqmin ELSE given END, CASE WHEN way > 0 THEN given ELSE seqmax END, NULL, NULL
+SELECT heir, CASE WHEN way > 0 THEN seqmin ELSE given END, CASE WHEN way > 0 THEN given ELSE seqmax END, NULL, NULL, relation, sequence, 0
 FROM _tidemark.heirs JOIN pg_sequence ON seqrelid = heir WHERE given IS NOT NULL AND (heir <> sequence OR NOT seqcycle);
 
 -- Unlike pg_sequence_last_value, it has an answer for a sequence that was restarted and not yet used.
@@ -148,6 +151,47 @@ FROM (SELECT DISTINCT ON (seqrelid) * FROM gaps JOIN sequences USING (seqrelid)
       ORDER BY seqrelid, coalesce(next - passed - 1, 16 * (reach - passed)) DESC, passed DESC) AS widest,
 LATERAL div(passed, abs(seqincrement::numeric)) AS steps
 WHERE passed >= 0;
+
+-- A number that only a repair has brought was either given out by the target, or imported into a row that this side has lost. That does not matter
+-- if such numbers follow on from the rest. Otherwise the sequence would skip free ones on a guess. A new table's rows are all counted anyway.
+CREATE OR REPLACE FUNCTION _tidemark.require_known_numbers() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE doubts text;
+BEGIN
+    IF NOT EXISTS (SELECT FROM _tidemark.sequence_marks WHERE repaired > 0) THEN
+        RETURN;
+    END IF;
+    WITH marks AS MATERIALIZED ( -- distances are counted in the sequence's steps
+        SELECT g.sequence, last, seqincrement, near, least(far, steps) AS far,
+               CASE WHEN relation IN (SELECT root FROM _tidemark.tables WHERE uncounted) THEN 0 ELSE repaired END AS repaired
+        FROM _tidemark.sequence_goals g JOIN pg_sequence ON seqrelid = g.sequence JOIN _tidemark.marks_by_sequence m ON m.sequence = seqrelid,
+        LATERAL (SELECT div(low - last::numeric, seqincrement), div(high - last::numeric, seqincrement)) AS ends (a, b),
+        LATERAL (SELECT least(a, b), greatest(a, b)) AS run (near, far)
+        WHERE near <= steps AND low <= high
+    ), known AS (
+        SELECT sequence, greatest(max(far) FILTER (WHERE repaired = 0), 0) AS reached FROM marks GROUP BY 1
+    )
+    SELECT string_agg(doubt, '; ' ORDER BY doubt) INTO doubts FROM (
+        SELECT format('%s would go from %s to %s', sequence, last + reached * seqincrement, last + max(far) * seqincrement)
+        FROM marks JOIN known USING (sequence) WHERE far > reached GROUP BY sequence, last, seqincrement, reached
+        HAVING sum(repaired) <= max(far) - least(min(near), reached + 1)) AS skipping (doubt);
+    IF doubts IS NOT NULL THEN
+        RAISE 'a repair has brought numbers that may have been imported, and not given out: % (fix: for each, run SELECT _tidemark.confirm_numbers(''SEQUENCE'', NUMBER) on the source, with the last number that the application has given out)',
+            doubts USING ERRCODE = 'object_not_in_prerequisite_state';
+    END IF;
+END $$;
+
+-- Takes the numbers that repairs have brought as given out up to the highest, and as imported beyond it. Those from the log count whatever it says.
+CREATE OR REPLACE FUNCTION _tidemark.confirm_numbers(sequence regclass, highest bigint) RETURNS void LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
+DECLARE rises boolean := (SELECT seqincrement > 0 FROM pg_sequence WHERE seqrelid = $1);
+BEGIN
+    UPDATE _tidemark.sequence_marks m
+    SET repaired = 0, low = CASE WHEN rises THEN low ELSE greatest(low, $2) END, high = CASE WHEN rises THEN least(high, $2) ELSE high END
+    WHERE repaired > 0 AND (relation, m.sequence) IN (SELECT relation, marked FROM _tidemark.marks_by_sequence s WHERE s.sequence = $1);
+    IF NOT FOUND THEN
+        RAISE 'tidemark: no number of % is in doubt', $1 USING ERRCODE = 'invalid_parameter_value';
+    END IF;
+    DELETE FROM _tidemark.sequence_marks WHERE low > high;
+END $$;
 
 -- It fails for a sequence that is too far from its goal to be drawn there in time.
 CREATE OR REPLACE FUNCTION _tidemark.require_within(sequence regclass, goal bigint, steps numeric, most bigint) RETURNS void LANGUAGE plpgsql AS $$
