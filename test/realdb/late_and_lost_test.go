@@ -74,7 +74,6 @@ func TestRowThatIsLostBeforeItsTableIsReadMovesNoSequence(t *testing.T) {
 	m.awaitTrue("(SELECT count(imported) = 2 FROM _tidemark.counters)")
 	m.cli.Must("recopy", "pay")
 	m.awaitTrue("(SELECT count(*) = 3 FROM pay)")
-	m.awaitSchema()
 	m.awaitBlocker("down would go from -3 to -7; public.pay_slip_seq would go from 2 to 1000000")
 	m.cli.Refused("confirm_numbers", "rollback")
 	m.asAdmin("SELECT _tidemark.confirm_numbers('pay_slip_seq', 0)") // which is too low, and unmarks nothing that the log had
