@@ -7,6 +7,8 @@ type Proposal struct {
 	Ticket int64
 	// Patience is how long it waits for its verdict.
 	Patience time.Duration
+	// Made names the tables that it has made.
+	Made []string
 	// Checks has their names, by their table's Identity.
 	Checks map[string][]string
 }

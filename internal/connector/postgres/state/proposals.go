@@ -28,6 +28,7 @@ type request struct {
 	Xact    uint64
 	Ticket  int64
 	Seconds float64
+	Made    []string
 	Checks  []struct {
 		Root uint32
 		Name string
@@ -40,7 +41,7 @@ func (w waiter) read() (r request, ok bool) {
 	for _, check := range r.Checks {
 		ok = ok && slices.Contains(w.Altered, check.Root)
 	}
-	return r, ok && len(r.Checks) > 0
+	return r, ok && len(r.Checks)+len(r.Made) > 0
 }
 
 // Proposals is side.TableFencer's.
@@ -67,7 +68,7 @@ func (s State) Proposals(ctx context.Context) (proposals []side.Proposal, err er
 			TABLE heard`, s.Migration, strconv.FormatUint(r.Xact, 10), string(w.Request))
 		if err != nil {
 			return nil, Translate(err)
-		} else if tag.RowsAffected() > 0 {
+		} else if tag.RowsAffected() > 0 || len(r.Made) > 0 {
 			proposals = append(proposals, r.proposal())
 		}
 	}
@@ -75,7 +76,7 @@ func (s State) Proposals(ctx context.Context) (proposals []side.Proposal, err er
 }
 
 func (r request) proposal() side.Proposal {
-	p := side.Proposal{Ticket: r.Ticket, Patience: time.Duration(r.Seconds * float64(time.Second)), Checks: map[string][]string{}}
+	p := side.Proposal{Ticket: r.Ticket, Made: r.Made, Patience: time.Duration(r.Seconds * float64(time.Second)), Checks: map[string][]string{}}
 	for _, check := range r.Checks {
 		identity := strconv.FormatUint(uint64(check.Root), 10)
 		p.Checks[identity] = append(p.Checks[identity], check.Name)

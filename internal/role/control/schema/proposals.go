@@ -37,6 +37,18 @@ func (f *Follower) hearProposals(ctx context.Context, now schedule.Situation) er
 func (f *Follower) answer(ctx context.Context, p side.Proposal) error {
 	ctx, cancel := context.WithTimeout(ctx, p.Patience)
 	defer cancel()
+	if len(p.Made) > 0 {
+		now, err := f.term.Running(ctx)
+		if err != nil {
+			return err
+		}
+		f.expected = p.Made
+		err = f.inspectCollections(ctx, now)
+		if f.expected = nil; err != nil {
+			return err
+		}
+		return now.Sides.Source.As.TableFencer.Answer(ctx, p, side.Holds)
+	}
 	if err := f.inspectLatest(ctx); err != nil {
 		return err
 	}

@@ -36,6 +36,8 @@ type Follower struct {
 	revising chansync.Lock
 	// unpadded has, for each change that is being padded, the rest of its table. It is used while revising.
 	unpadded map[string]side.Range
+	// expected has the tables that a transaction is about to commit.
+	expected []string
 }
 
 // New returns a term's follower.

@@ -26,7 +26,7 @@ func (f *Follower) barStayers(ctx context.Context, now schedule.Situation, unjoi
 	collections, err := stayers(ctx, now, unjoinable)
 	if err == nil {
 		err = f.whilePlanStands(ctx, now, func(ctx context.Context) error {
-			taken, err := target.Bar(ctx, collections)
+			taken, err := target.Bar(ctx, append(collections, f.expected...))
 			if err != nil || slices.Equal(taken, now.State.OnBothSides) {
 				return err
 			}

@@ -147,6 +147,9 @@ DECLARE
         WHERE relkind IN ('r', 'p') AND NOT EXISTS (SELECT FROM _tidemark.read_guarded g WHERE g.member = t.member));
     alien record;
 BEGIN
+    IF TG_TAG IN ('CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO') AND _tidemark.minds_rules() THEN
+        INSERT INTO _tidemark.made SELECT unnest(touched) EXCEPT SELECT unnest(namesakes);
+    END IF;
     -- A dump may come right after a column's new name, and a second owner after the first.
     IF EXISTS (
         SELECT FROM _tidemark.grants g JOIN pg_class c ON c.oid = object LEFT JOIN pg_attribute a ON (attrelid, a.attnum) = (c.oid, g.attnum)

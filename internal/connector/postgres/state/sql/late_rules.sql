@@ -204,3 +204,25 @@ BEGIN
 END $$;
 DROP TRIGGER IF EXISTS tidemark_fence_checks ON _tidemark.checked;
 CREATE CONSTRAINT TRIGGER tidemark_fence_checks AFTER INSERT ON _tidemark.checked DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION _tidemark.hold_for_checks();
+
+-- The tables that this transaction has made. It commits once the live side refuses their names. No row is ever committed.
+CREATE TABLE IF NOT EXISTS _tidemark.made (root oid NOT NULL);
+ALTER TABLE _tidemark.made REPLICA IDENTITY FULL;
+CREATE OR REPLACE FUNCTION _tidemark.hold_for_bars() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    patience interval := coalesce(nullif(current_setting('tidemark.rule_timeout', true), ''), '20 s');
+    ticket bigint := 8 + (hashtextextended(concat(pg_backend_pid(), clock_timestamp()), 0) & x'0ffffffffffffff8'::bigint);
+    names jsonb;
+BEGIN
+    WITH due AS (DELETE FROM _tidemark.made RETURNING root)
+    SELECT jsonb_agg(DISTINCT relname) INTO names FROM due JOIN pg_class c ON c.oid = root
+    WHERE relkind IN ('r', 'p') AND NOT relispartition AND relpersistence <> 't' AND (pg_relation_size(root) > 0 OR current_setting('tidemark.hold_empty', true) = 'on');
+    IF names IS NOT NULL AND _tidemark.await_verdict(convert_to(jsonb_build_object(
+        'xact', pg_current_xact_id()::text::numeric, 'ticket', ticket, 'seconds', extract(epoch FROM patience), 'made', names)::text, 'UTF8'),
+        ticket, clock_timestamp() + patience) IS DISTINCT FROM 1 THEN
+        RAISE 'tidemark: no control node has closed the names % on the side that is live', names USING ERRCODE = 'object_not_in_prerequisite_state';
+    END IF;
+    RETURN NULL;
+END $$;
+DROP TRIGGER IF EXISTS tidemark_fence_made ON _tidemark.made;
+CREATE CONSTRAINT TRIGGER tidemark_fence_made AFTER INSERT ON _tidemark.made DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION _tidemark.hold_for_bars();
