@@ -31,6 +31,9 @@ const markNumbers = `
 
 // planMarks returns the steps that mark a batch's sequences. They come first, while the old rows are still there.
 func (s *Receiver) planMarks(ctx context.Context, batch side.Batch) (steps []step, _ error) {
+	if len(batch.Passed) == 0 && batch.From.Position == batch.To.Position { // The lane has passed all that a repair has read.
+		return nil, nil
+	}
 	places := map[*record.Table]int{}
 	for i, changes := range [][]side.Change{batch.Changes, batch.Passed} {
 		for _, c := range changes {
