@@ -27,7 +27,7 @@ type logged struct {
 	segments *disk.Store
 }
 
-func openLogged(t *testing.T, dir string) *logged {
+func openLogged(t testing.TB, dir string) *logged {
 	segments, err := disk.Open(filepath.Join(dir, "log"), disk.Mark{}, disk.Options{SegmentBytes: 100 << 10, Sync: func(*os.File) error { return nil }})
 	must(t, err)
 	t.Cleanup(func() { must(t, segments.Close()) })
