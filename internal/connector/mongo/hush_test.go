@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/connector/mongo/call"
+	"github.com/tidemark/tidemark/internal/connector/mongo/fence"
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -122,4 +124,38 @@ func TestEarlierWaveGoesOnAfterALeaderHasDiedWhileItSetTheBlock(t *testing.T) {
 	f.moveFence(side.Sealed, side.Live)
 	f.ok(f.side.Retire(f.ctx, true))
 	f.wantRoles("auditor", "only_audit", "pass_auditor")
+}
+
+// The rollback was given up, and the command's sender has died. An open transaction keeps the shards from ending it.
+func TestBlockThatOutlastsItsRollbackIsEndedAndLifted(t *testing.T) {
+	t.Parallel()
+	f, earlier := laterWave(t, mongotest.Options{Shards: 1})
+	f.live().keep()
+	f.keep()
+	session, err := earlier.Client().StartSession()
+	f.ok(err)
+	defer session.EndSession(f.ctx)
+	f.ok(session.StartTransaction())
+	f.okay(earlier.Collection("audit").InsertOne(mongo.NewSessionContext(f.ctx, session), store.Doc()))
+
+	v, err := f.side.View(f.ctx)
+	f.ok(err)
+	f.ok(f.side.CountBlock(f.ctx, &v.State, 0))
+	admin := f.cluster.Admin.Database("admin")
+	var sender errgroup.Group
+	sender.Go(func() error { return admin.RunCommand(f.ctx, store.Doc(fence.BlockCommand, 1, "global", true)).Err() })
+	f.ok(retry.Until(f.ctx, func() (bool, error) {
+		queued, err := call.Commands(f.ctx, admin, false, store.Doc("waitingForLock", true, "command.phase", "complete"))
+		return len(queued) > 0, err
+	}))
+
+	f.ok(persist(f.ctx, func() error { return f.side.KeepFence(f.ctx) }))
+	r, err := f.side.ReadBlock(f.ctx)
+	f.require(err == nil && !r.Begun && !r.On, "the keeper has left the block of a live side at %+v: %v", r, err)
+	f.ok(sender.Wait())
+	f.pay()
+	f.ok(retry.Until(f.ctx, func() (bool, error) { // A busy router may be told a moment later.
+		_, err := earlier.Collection("audit").InsertOne(f.ctx, store.Doc())
+		return err == nil, err
+	}))
 }

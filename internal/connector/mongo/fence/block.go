@@ -58,6 +58,8 @@ func WantsBlock(st *store.State) bool {
 type BlockRecord struct {
 	On     bool          `bson:"blockUserWrites"`
 	Reason bson.RawValue `bson:"blockUserWritesReason"`
+	// Begun is set as soon as the config servers turn to the shards, and On only once all of those are done.
+	Begun bool `bson:"blockNewUserShardedDDL"`
 }
 
 // Reasoned reports whether someone else has set the block, and said why.
@@ -124,8 +126,20 @@ func (s *Keeper) keepLifted(ctx context.Context, st *store.State) error {
 	if st.Block.Sent == 0 || !st.Block.Ours() && !due {
 		return nil
 	}
-	if r, err := s.ReadBlock(ctx); err != nil || r.On && !st.Block.Ours() || !r.On && !due && st.Block.Lifted == st.Block.Answered {
+	r, err := s.ReadBlock(ctx)
+	unfinished := s.Sharded() && r.Begun && !r.On && st.Block.Sent > st.Block.Answered
+	if err != nil || r.On && !st.Block.Ours() || !r.On && !due && !unfinished && st.Block.Lifted == st.Block.Answered {
 		return err
+	}
+	if unfinished { // It has outlasted its rollback, and must end before it can be lifted.
+		if err := s.AwaitPrimaries(ctx); err != nil { // Stopping the work is no help with a shard that is down.
+			return err
+		}
+		resume, err := s.hush(ctx, st)
+		defer resume()
+		if err != nil {
+			return err
+		}
 	}
 	s.relifted.Store(time.Now().Unix())
 	return s.Lift(ctx, st.Fence())

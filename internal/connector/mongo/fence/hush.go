@@ -57,6 +57,9 @@ func (s *Keeper) endHush(ctx context.Context, until int64) error {
 		if err != nil || v.In(s.Config.Migration) != nil { // The end of a migration gives them their own roles.
 			return err == nil, err
 		}
+		if v.Block.HushedUntil != until && v.Block.Hushed() { // A later one has taken over.
+			return true, nil
+		}
 		if _, err = s.FenceUsers(ctx, &v.State); err == nil {
 			s.Added.With(s.Routers).Reopen(ctx, access.Logins(v.Users)...)
 		}

@@ -86,6 +86,9 @@ func (s *Keeper) Keeping(ctx context.Context, duties ...func(context.Context, *s
 	if err != nil || !v.Prepared || v.In(s.Config.Migration) != nil {
 		return err
 	}
+	if s.Sharded() && v.Block.Sent > v.Block.Answered { // Its sender may be gone, and the duties' own writes would wait behind it.
+		defer store.Meanwhile(ctx, lockTime, s.clearWay)()
+	}
 	for _, duty := range duties {
 		err = errors.Join(err, duty(ctx, &v.State))
 	}
