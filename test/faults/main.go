@@ -101,7 +101,7 @@ func dispatch(ctx context.Context, args []string) error {
 		return err
 	}
 	switch args[0] {
-	case "run", "databases", "upgrade", "loss":
+	case "run", "databases", "upgrade", "loss", "wave":
 		if os.Getpid() != 1 {
 			return isolate(ctx, args, o, *binary, *dir)
 		}

@@ -67,6 +67,8 @@ func inside(ctx context.Context, verb string, o options, binary, dir string) err
 	switch verb {
 	case "databases":
 		return inMemory(dir, func() error { return onDatabases(ctx, o, binary, dir) })
+	case "wave":
+		return inMemory(dir, func() error { return waveDrill(ctx, o, binary, dir) })
 	case "upgrade":
 		return inMemory(dir, func() error { return upgradeDrill(ctx, o, binary, dir) })
 	}
