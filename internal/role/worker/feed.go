@@ -193,10 +193,11 @@ func (f *feed) prepare() (request side.LogRequest, read func(context.Context, si
 		follower := verify.NewFollower(checker, f.id.Stream, replay.BatchBytes(len(f.checkpoints)), checkpoint.Proven, unsettled)
 		f.followers, config.Followers = append(f.followers, follower), append(config.Followers, sampled{follower, f.hot})
 	}
+	f.lanes = replay.NewFeed(config)
 	for _, ask := range f.early {
 		ask()
 	}
-	f.lanes, f.early = replay.NewFeed(config), nil
+	f.early = nil
 	return side.LogRequest{After: f.lanes.Start(), Replayed: f.lanes.Replayed}, f.lanes.Run
 }
 
@@ -235,6 +236,14 @@ func (f *feed) release(p side.Position) {
 	defer f.mu.Unlock()
 	if f.log != nil && p != (side.Position{}) {
 		f.log.Release(p)
+	}
+}
+
+func (f *feed) hasten(haste plan.Haste) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.lanes != nil {
+		f.lanes.Hasten(haste)
 	}
 }
 
@@ -303,7 +312,9 @@ func (w *worker) ask(question api.Question) {
 		return
 	}
 	ask := func() {
-		f.followers[question.Lane.Index%len(f.followers)].Try(question.Suspects, f.scope.sides.Table, func(verdicts []plan.Verdict) {
+		lane := question.Lane.Index % len(f.followers)
+		f.lanes.Asked(lane)
+		f.followers[lane].Try(question.Suspects, f.scope.sides.Table, func(verdicts []plan.Verdict) {
 			w.mu.Lock()
 			defer w.mu.Unlock()
 			w.answers = append(w.answers, api.Answer{ID: question.ID, Verdicts: verdicts})
