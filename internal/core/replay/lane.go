@@ -111,7 +111,7 @@ func (l *lane) due() time.Duration {
 	gap := l.spacing.gap()
 	switch standby := l.feed.Direction.Standby.Layout(); {
 	case standby.Parts > 0 && l.queue.hollow():
-		return l.untilTick(hollowInterval)
+		return l.untilTick(max(gap, hollowInterval))
 	case standby.Nodes == 0 && l.feed.Copying != nil && l.feed.Copying.Load():
 		return l.untilTick(max(gap, copyingInterval))
 	case gap > l.interval:

@@ -19,6 +19,8 @@ const (
 	longestGap = 4 * shortestGap
 	// On the way back a change has already waited for the other streams.
 	longestGapBack = 2 * shortestGap
+	// Changes come in bursts, so a lane's count of tables falls by half at most, and only once in tablesMemory.
+	tablesMemory = time.Second
 	// awaitedTime is how long a lane keeps to the shortestGap for one re-read.
 	awaitedTime = time.Second
 )
@@ -26,9 +28,10 @@ const (
 // spacing decides the gap between one lane's batches.
 type spacing struct {
 	longest time.Duration
-	// tables is the number in the last batch. It falls by half at most, so that one small batch does not end the spacing.
-	tables int
-	seen   map[*record.Table]struct{}
+	// tables is the most that a recent batch has had, and counted is when.
+	tables  int
+	counted time.Time
+	seen    map[*record.Table]struct{}
 
 	haste atomic.Int32
 	asked atomic.Pointer[time.Time]
@@ -50,7 +53,9 @@ func (s *spacing) note(writes []side.Change) {
 	for i := 0; i < len(writes) && s.longest > 0; i++ {
 		s.seen[writes[i].Table] = struct{}{}
 	}
-	s.tables = max(len(s.seen), s.tables/2)
+	if len(s.seen) >= s.tables || time.Since(s.counted) > tablesMemory {
+		s.tables, s.counted = max(len(s.seen), s.tables/2), time.Now()
+	}
 }
 
 // gap is 0 where batches are not to be spaced.

@@ -69,10 +69,23 @@ func TestBatchesAreSpacedByTheirTables(t *testing.T) {
 			s.wantGap(t, when, 6, 100*ms)
 			s.wantGap(t, when, 12, 200*ms)
 			s.wantGap(t, when, 100, longest)
-			s.write(1, time.Second)
+			s.write(1, 6*time.Second)
 			s.wantGap(t, when, 1, 10*ms)
 		})
 	}
+}
+
+func TestSpacingOutlastsTheCalmBetweenBursts(t *testing.T) {
+	spreadStory(t, side.Source, func(t *testing.T, s *spread) {
+		s.write(30, time.Second)
+		var batches uint64
+		for range 10 {
+			batches += s.write(1, 790*time.Millisecond) + s.write(30, 10*time.Millisecond)
+		}
+		if batches > 21 {
+			t.Errorf("8 s took %d batches", batches)
+		}
+	})
 }
 
 func TestGapsShortenForWhoeverWaits(t *testing.T) {
