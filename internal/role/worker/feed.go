@@ -225,6 +225,14 @@ func (f *feed) gather() {
 	}
 }
 
+func (f *feed) hasten(haste plan.Haste) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.lanes != nil {
+		f.lanes.Hasten(haste)
+	}
+}
+
 func (f *feed) setLog(log side.Log) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -236,14 +244,6 @@ func (f *feed) release(p side.Position) {
 	defer f.mu.Unlock()
 	if f.log != nil && p != (side.Position{}) {
 		f.log.Release(p)
-	}
-}
-
-func (f *feed) hasten(haste plan.Haste) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.lanes != nil {
-		f.lanes.Hasten(haste)
 	}
 }
 
