@@ -153,6 +153,8 @@ type FeedOrder struct {
 	EarlierEdge side.Position `json:"earlier_edge,omitzero"`
 	// Release is the position up to which no reader needs the stream.
 	Release side.Position `json:"release"`
+	// Pressed says that something waits for the proof, so the lanes must not put off reading back.
+	Pressed bool `json:"pressed,omitempty"`
 }
 
 // TaskOrder has a worker run a task.

@@ -76,6 +76,7 @@ func (w *worker) obeyFeeds(ctx context.Context, orders []api.FeedOrder) {
 		}
 		f.edge.Store(order.Edge)
 		f.release(order.Release)
+		f.press(order.Pressed)
 	}
 }
 
@@ -238,6 +239,23 @@ func (f *feed) release(p side.Position) {
 	}
 }
 
+func (f *feed) press(pressed bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, follower := range f.followers {
+		follower.Press(pressed)
+	}
+}
+
+// overdue returns a proof's age without the time for which the lanes have chosen to put off reading back.
+func (f *feed) overdue(age time.Duration) time.Duration {
+	var delay time.Duration
+	for _, follower := range f.followers {
+		delay = max(delay, follower.Delay())
+	}
+	return age - delay
+}
+
 // sample feeds the gauges. While the head cannot be read, they only rise.
 func (f *feed) sample(ctx context.Context, from side.Side) error {
 	gauges, interval := []*replay.Gauge{&f.proof, &f.lag, &f.near}, lagSampleInterval
@@ -272,7 +290,7 @@ func (f *feed) report() api.FeedReport {
 	f.gather()
 	f.proof.Reach(plan.LeastProven(f.checkpoints))
 	report := api.FeedReport{Feed: f.id, Lanes: slices.Clone(f.checkpoints), Lag: f.lag.Age(), SpoolLag: f.near.Age(), ProofAge: f.proof.Age(), Fault: f.fault.Swap(nil), Held: f.held.Swap(false)}
-	reached, idle := f.reached, report.ProofAge != nil && *report.ProofAge < troubleTime && !f.failedWithin(failureMemory)
+	reached, idle := f.reached, report.ProofAge != nil && f.overdue(*report.ProofAge) < troubleTime && !f.failedWithin(failureMemory)
 	f.reached = f.slowest()
 	report.Health = f.health(f.reached != reached || idle || report.Held)
 	return report
@@ -293,7 +311,9 @@ func (f *feed) behind(r api.FeedReport) bool {
 	if r.ProofAge == nil {
 		return time.Since(f.began) > troubleTime
 	}
-	return *r.ProofAge > troubleTime
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.overdue(*r.ProofAge) > troubleTime || !f.id.Watch && r.Lag != nil && *r.Lag > troubleTime
 }
 
 // ask passes a question to its lane's follower, if this worker has it.

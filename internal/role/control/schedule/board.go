@@ -60,6 +60,7 @@ type Board struct {
 	overdue     bool
 	reservation reservation
 	hushes      int
+	presses     int
 	active      activity
 	lastClaim   uint64
 	replay      api.Replay
