@@ -73,3 +73,33 @@ func TestFewTablesAllUseEveryLane(t *testing.T) {
 		t.Errorf("the quietest has the lanes %v", lanes)
 	}
 }
+
+func TestSmallQuietTablesHaveOneLaneAndAreSpreadEvenly(t *testing.T) {
+	tables, sizes := ranked(900, 1<<20)
+	sizes[600].Bytes = placement.SmallBytes
+	for n := 800; n < 900; n++ {
+		sizes[n].Bytes = 1 << 30
+	}
+	p := placement.Arrange(tables, sizes, 4)
+	placement.Gather(&p, tables, sizes, func(t *record.Table) bool { return t.Name != "t700" })
+	p, tablesOf := stored(t, p), map[int]int{}
+	for n, table := range tables {
+		lanes, want := usedLanes(t, table, p), 1
+		if n < 8 {
+			want = 16
+		} else if n == 600 || n == 700 || n >= 800 {
+			want = 4
+		}
+		if len(lanes) != want || of(table, p).ShardKey == nil {
+			t.Fatalf("%s has %d lanes, want %d and a shard key", table.Name, len(lanes), want)
+		}
+		if want == 1 {
+			tablesOf[of(table, p).Lane(table.AppendKey(nil, record.IntValue(0)))]++
+		}
+	}
+	for lane := range 16 {
+		if count := tablesOf[lane]; count != 49 && count != 50 {
+			t.Errorf("lane %d has %d of the 790 small tables", lane, count)
+		}
+	}
+}

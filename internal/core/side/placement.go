@@ -27,6 +27,8 @@ type Placement struct {
 	Moved map[string]int `json:"moved,omitempty"`
 	// Quiet has the tables that keep to one lane on each shard, with that lane's number, which is taken modulo the shard's lanes.
 	Quiet map[string]int `json:"quiet,omitempty"`
+	// Small has the shard of each sharded table that begins as one chunk. Its lane stays there if MongoDB later splits it.
+	Small map[string]int `json:"small,omitempty"`
 	// IndexedLate lists the tables whose shard key gets its index only after their first copy.
 	IndexedLate []string `json:"indexed_late,omitempty"`
 }
