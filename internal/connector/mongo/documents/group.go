@@ -15,7 +15,7 @@ import (
 // A group is one update that replaces many documents of a collection. See journal/grouped-updates.md.
 const (
 	// A group has a pipeline to parse and a query to plan, which fewer rows than leastGroup do not pay for.
-	leastGroup, mostGroup = 8, 500
+	leastGroup, mostGroup = 12, 500
 	// leastGrouped is how many rows are worth the command that their groups take.
 	leastGrouped = 32
 	// groupBytes bounds a group, and groupedRowBytes each of its rows.
