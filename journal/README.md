@@ -204,6 +204,7 @@ These entries were written of commit `19f48e5a`, before [it was merged](merging-
 - [One warden, and one decision about fences and history](one-warden-and-one-decision.md)
 - [One way to write a loop](one-way-to-write-a-loop.md)
 - [Replay into MongoDB over 900 tables](replay-over-many-tables.md)
+- [One update for many rows](grouped-updates.md)
 - [A busy PostgreSQL is read in short prepared statements, and replay is what is left](short-statements-on-a-busy-postgres.md)
 - [On a shared machine, workers and the standby stand aside](standing-aside.md)
 - [The copy into sharded MongoDB: what a row costs, and what was worth changing](the-copy-into-shards.md)
