@@ -110,6 +110,9 @@ func (m *migration) mendRestoreToBeforeReuse(set *mongotest.ReplicaSet, restore 
 	m.mend(bson.M{"a2": nil}, bson.M{"$set": bson.M{"a2": 1}})
 	m.cli.Must("recopy", "--accept-loss", "target", "--as-stored")
 	m.cli.Ready()
+	for _, by := range []int{1, -1} { // Every shard has today's validator.
+		m.did(m.app.Collection("acct").UpdateMany(m.Context(), bson.M{}, bson.M{"$inc": bson.M{"b": by}}))
+	}
 	m.set("acct", 1, bson.M{"b": 9})
 	m.awaitReply(`"b":9`, getAccount)
 	m.rollback()

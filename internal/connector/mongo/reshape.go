@@ -135,7 +135,7 @@ func (s *Side) Unmigrated(ctx context.Context, known []string) (holding []string
 }
 
 // RenewLog takes every shard as it is, and takes in the tables that have joined since a backup.
-// It turns post-images back on, in case they are what was lost.
+// It turns post-images back on, in case they are what was lost, and gives a restored shard its validators again.
 func (s *Side) RenewLog(ctx context.Context, _ int) error {
 	if err := s.Guards.ForgetCalls(ctx); err != nil {
 		return err
@@ -144,9 +144,13 @@ func (s *Side) RenewLog(ctx context.Context, _ int) error {
 		return err
 	}
 	v, err := s.View(ctx)
-	switch {
-	case err != nil || v.In(s.Config.Migration) != nil:
+	if err != nil || v.In(s.Config.Migration) != nil {
 		return err
+	}
+	if err := s.RepeatValidators(ctx, &v.State); err != nil {
+		return err
+	}
+	switch {
 	case len(s.joining(&v.State)) > 0:
 		return s.Reshape(ctx)
 	case v.ExactFrom == 0:

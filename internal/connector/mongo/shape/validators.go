@@ -61,6 +61,30 @@ func (s *Shaper) ChangeValidators(ctx context.Context, seen *store.State, level 
 		}
 		changes[name] = validator
 	}
+	return s.sendValidators(ctx, seen, changes)
+}
+
+// RepeatValidators sends every shard the full validators that the catalog shows. That is the primary shard's catalog,
+// so no look at it would find the old validator of another shard that was restored. Any lesser one is replaced later, on all shards.
+func (s *Shaper) RepeatValidators(ctx context.Context, seen *store.State) error {
+	if !s.Sharded() {
+		return nil
+	}
+	catalog, err := s.Catalog(ctx)
+	if err != nil {
+		return err
+	}
+	repeats := map[string]bson.D{}
+	for name, c := range s.Tables {
+		validator, full := ValidatorUnder(c, seen, store.RefusesUnfit, LateRules{})
+		if has, ours := catalog[name].OwnValidator(); ours && has == full && c.Place.ShardKey != nil {
+			repeats[name] = validator
+		}
+	}
+	return s.sendValidators(ctx, seen, repeats)
+}
+
+func (s *Shaper) sendValidators(ctx context.Context, seen *store.State, changes map[string]bson.D) error {
 	return s.Modify(ctx, slices.Collect(maps.Keys(changes)), func(ctx context.Context, name string) error {
 		if err := s.confirmUnchanged(ctx, seen); err != nil {
 			return err
