@@ -10,6 +10,7 @@ Each entry is one design decision, with the options, their numbers and the choic
 - [The control plane: one leader hands out work, and etcd keeps the record](control-plane.md)
 - [Both databases keep a copy of the record](the-databases-keep-the-record.md)
 - [One record says who owns each table](one-record-for-each-table.md)
+- [Four changes to replay over many tables, timed together](four-changes-to-replay-over-many-tables.md)
 - [The connectors, split by job](connectors-split-by-job.md)
 - [The merged build, timed against v0.6.0](the-merge-against-the-release.md)
 - [A cursor for each lane, not a position in each document](lane-cursors.md)
@@ -577,6 +578,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A restore to before a finished wave's `start` left the source open](a-restore-to-before-a-finished-wave.md)
 - [A restored live MongoDB kept a unique index that had been dropped](a-dropped-rule-came-back.md)
 - [A restored live MongoDB never got its indexes back](a-restored-live-target-lacked-its-indexes.md)
+- [A restored shard kept its old validator](a-restored-shard-kept-its-old-validator.md)
 - [A restored live MongoDB went unnoticed](a-restored-live-mongodb.md)
 - [A restored live PostgreSQL had an earlier wave's tables open](a-restored-live-source-reopened-an-earlier-wave.md)
 - [A restored live PostgreSQL went unnoticed](a-restored-live-postgresql.md)
