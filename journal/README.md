@@ -13,6 +13,7 @@ Each entry is one design decision, with the options, their numbers and the choic
 - [Four changes to replay over many tables, timed together](four-changes-to-replay-over-many-tables.md)
 - [The connectors, split by job](connectors-split-by-job.md)
 - [The merged build, timed against v0.6.0](the-merge-against-the-release.md)
+- [Few lanes and one shard for a quiet table](placing-many-tables.md)
 - [A cursor for each lane, not a position in each document](lane-cursors.md)
 - [A side's capabilities are found once, when it is opened](capabilities-found-at-open.md)
 - [What the merge got wrong in PostgreSQL and in the rollback without a target](the-merged-sql-and-the-way-out.md)
@@ -207,6 +208,8 @@ These entries were written of commit `19f48e5a`, before [it was merged](merging-
 - [One warden, and one decision about fences and history](one-warden-and-one-decision.md)
 - [One way to write a loop](one-way-to-write-a-loop.md)
 - [Replay into MongoDB over 900 tables](replay-over-many-tables.md)
+- [Spacing a lane's batches by their tables](spacing-batches-by-their-tables.md)
+- [One update for many rows](grouped-updates.md)
 - [A busy PostgreSQL is read in short prepared statements, and replay is what is left](short-statements-on-a-busy-postgres.md)
 - [On a shared machine, workers and the standby stand aside](standing-aside.md)
 - [The copy into sharded MongoDB: what a row costs, and what was worth changing](the-copy-into-shards.md)

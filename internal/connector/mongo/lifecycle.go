@@ -46,6 +46,9 @@ func (s *Side) Prepare(ctx context.Context) error {
 		return err
 	}
 	var making errgroup.Group // each shards a collection, which takes a third of a second
+	if len(s.Config.Placement.Small) > 0 {
+		making.SetLimit(1) // the guards tell which shard is which
+	}
 	making.Go(func() error { return s.Guards.Create(ctx) })
 	making.Go(func() error { return s.enrol(ctx, st, s.Config.Tables) })
 	if err := making.Wait(); err != nil {

@@ -20,6 +20,11 @@ func TestOrderAcrossShards(t *testing.T) {
 	t.Parallel()
 	c := mongotest.New(t, mongotest.Options{Shards: 2, CacheGiB: 0.25, Args: []string{"--setParameter", "enableTestCommands=1"}})
 	t.Run("DeletesThatGoFirstUndoNoWrite", func(t *testing.T) { earlyDeletesUndoNoWrite(t, c) })
+	t.Run("GroupsKeepValues", func(t *testing.T) { groupsKeepValues(t, c) })
+	t.Run("GroupsReplaceWholeDocuments", func(t *testing.T) { groupsReplaceWholeDocuments(t, c) })
+	t.Run("ShortGroupsBecomeUpserts", func(t *testing.T) { shortGroupsBecomeUpserts(t, c) })
+	t.Run("RefusedGroupsNameTheRow", func(t *testing.T) { refusedGroupsNameTheRow(t, c) })
+	t.Run("GroupsKeepToTheirShard", func(t *testing.T) { groupsKeepToTheirShard(t, c) })
 	t.Run("ALookupPast16MiBMissesOnlyWhatFollowsInTheLog", func(t *testing.T) { largeLookupMissesOnlyWhatFollows(t, c) })
 }
 

@@ -47,6 +47,7 @@ func TestPlacement(t *testing.T) {
 		"TheDefaultShardKeyKeepsUniqueRules": defaultShardKeyKeepsRules,
 		"AWipeRefitsACollection":             wipeRefitsACollection,
 		"LargeWholeTablesAreSpreadOrRefused": largeWholeTablesAreSpread,
+		"SmallTablesLieOnOneShardEach":       smallTablesLieOnOneShardEach,
 		"ABuildThatMeetsADuplicateLocksStep": buildLocksStep,
 		"ABuildNamesATrueDuplicate":          buildNamesADuplicate,
 	} {

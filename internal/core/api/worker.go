@@ -58,6 +58,8 @@ type Report struct {
 	Replay Replay `json:"replay,omitzero"`
 	// PacedBytes is what tasks have taken of the budget since the last report.
 	PacedBytes int64 `json:"paced_bytes,omitempty"`
+	// AwaitedReplay says that a task has waited for replay since the last report.
+	AwaitedReplay bool `json:"awaited_replay,omitempty"`
 	// Room says that the worker shares its machine, and that the cores which it leaves to production have time to spare.
 	Room bool `json:"room,omitempty"`
 	// Hot is sent every few seconds, hottest first.
@@ -135,6 +137,8 @@ type Orders struct {
 	// Idle allows the feeds a lull, and WatchIdle allows it those that watch the standby.
 	Idle      bool `json:"idle,omitempty"`
 	WatchIdle bool `json:"watch_idle,omitempty"`
+	// Haste is for the feeds' lanes.
+	Haste plan.Haste `json:"haste,omitempty"`
 	// Rate is the worker's share of the budget.
 	Rate     throttle.Rate `json:"rate,omitzero"`
 	Interval time.Duration `json:"interval"`
@@ -153,6 +157,8 @@ type FeedOrder struct {
 	EarlierEdge side.Position `json:"earlier_edge,omitzero"`
 	// Release is the position up to which no reader needs the stream.
 	Release side.Position `json:"release"`
+	// Pressed says that something waits for the proof, so the lanes must not put off reading back.
+	Pressed bool `json:"pressed,omitempty"`
 }
 
 // TaskOrder has a worker run a task.

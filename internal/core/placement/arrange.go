@@ -25,6 +25,12 @@ const (
 // shards. The whole tables that are worth moving go, largest first, to the shard that has least.
 func Arrange(tables []*record.Table, sizes []side.Size, shards int) side.Placement {
 	p := side.NewPlacement()
+	for turn, i := range quietTables(tables, sizes) {
+		if p.Quiet == nil {
+			p.Quiet = map[string]int{}
+		}
+		p.Quiet[tables[i].Name] = turn
+	}
 	if shards < 2 {
 		return p
 	}

@@ -64,6 +64,9 @@ type Table struct {
 	// shard is that of all the rows, if hashed is nil.
 	shard   int
 	oneLane bool
+	// quiet says that the table keeps to the lane of number turn on each shard.
+	quiet bool
+	turn  int
 }
 
 // Of returns the placement of a mapped table, on a target that is sharded or not.
@@ -74,7 +77,10 @@ func Of(t *record.Table, codec *mapping.Codec, p side.Placement, sharded bool) *
 		placed.ShardKey = pin.ShardKey
 		placed.Loose = placed.ShardKey.isLoose(t)
 	}
+	placed.turn, placed.quiet = p.Quiet[t.Name]
 	if shard, moved := p.Moved[t.Name]; moved && placed.ShardKey == nil {
+		placed.shard = shard
+	} else if shard, small := p.Small[t.Name]; small && placed.ShardKey != nil && !placed.Loose {
 		placed.shard = shard
 	} else if placed.ShardKey != nil && !placed.Loose && p.Shards > 0 {
 		placed.hashed = strings.Split(placed.ShardKey.Paths(codec)[0], ".")
@@ -110,7 +116,9 @@ func (t *Table) Lane(key record.Key) int {
 	} else if count == 0 {
 		first, count = 0, Lanes(p)
 	}
-	if t.oneLane {
+	if t.quiet {
+		return first + t.turn%count
+	} else if t.oneLane {
 		return first + int(xxh3.HashString(t.table.Name)%uint64(count))
 	}
 	return first + int(xxh3.Hash(key)%uint64(count))

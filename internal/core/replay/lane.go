@@ -38,6 +38,7 @@ type lane struct {
 	owesMore bool // than at its last meeting
 	absent   absentRows
 	interval time.Duration
+	spacing  *spacing
 	// passing has the changes of the batch that is being committed, as the log gave them.
 	passing []side.Change
 	// mostRoots is how many the next batch may mark, and ahead the latest commit that a read of their embedded rows may have seen.
@@ -56,7 +57,7 @@ func newLane(feed *Feed, part *part, number int, id side.Lane) *lane {
 	return &lane{
 		feed: feed, part: part, number: number, id: id, shard: feed.Direction.Standby.Layout().ShardOf(id.Index),
 		queue: newQueue(BatchBytes(len(feed.Checkpoints))), follower: feed.Followers[number], seen: coalescer{}, owed: map[side.RowID]owed{},
-		absent: absentRows{}, mostRoots: firstRoots, interval: BatchInterval(feed.Direction),
+		absent: absentRows{}, mostRoots: firstRoots, interval: BatchInterval(feed.Direction), spacing: newSpacing(feed.Config),
 		cursor: feed.Checkpoints[number].Cursor, read: feed.Start(),
 	}
 }
@@ -107,11 +108,14 @@ func (l *lane) due() time.Duration {
 	case l.queue.pressing() || l.read.Before(l.cursor.Position):
 		return 0
 	}
+	gap := l.spacing.gap()
 	switch standby := l.feed.Direction.Standby.Layout(); {
 	case standby.Parts > 0 && l.queue.hollow():
-		return l.untilTick(hollowInterval)
+		return l.untilTick(max(gap, hollowInterval))
 	case standby.Nodes == 0 && l.feed.Copying != nil && l.feed.Copying.Load():
-		return l.untilTick(copyingInterval)
+		return l.untilTick(max(gap, copyingInterval))
+	case gap > l.interval:
+		return l.untilTick(gap)
 	}
 	return l.interval - time.Since(l.committed)
 }
@@ -212,6 +216,7 @@ func (l *lane) replay(ctx context.Context, batch segment, cuttable bool, commit 
 		return err
 	}
 	l.absent.committed(writes, refused)
+	l.spacing.note(writes)
 	l.feed.Counts.Changes.Add(int64(len(batch.changes)))
 	l.feed.Counts.Writes.Add(int64(len(writes)))
 	l.read = side.Later(l.read, batch.through)

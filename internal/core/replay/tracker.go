@@ -32,6 +32,7 @@ type Tracker struct {
 	interval  time.Duration
 	parts     []trackedPart
 	announced atomic.Pointer[announcement]
+	awaited   atomic.Bool
 }
 
 type announcement struct {
@@ -73,6 +74,9 @@ func (t *Tracker) Announce(front plan.Front) {
 	}
 }
 
+// Awaited reports whether anybody has had to wait since it was last called.
+func (t *Tracker) Awaited() bool { return t.awaited.Swap(false) }
+
 // awaitFront reports whether an announcement soon covers high. None does while
 // any one shard lags, which must not hold up the others.
 func (t *Tracker) awaitFront(ctx context.Context, generation uint64, high side.Positions) bool {
@@ -109,6 +113,7 @@ func (t *Tracker) AwaitPart(ctx context.Context, part int, generation uint64, hi
 	s := &t.parts[part]
 	reached := func() bool { return s.cursors.Load().Reach(s.first, s.end, generation, high) }
 	for began := time.Now(); !reached(); {
+		t.awaited.Store(true)
 		if len(t.parts) > manyShards && t.awaitFront(ctx, generation, high) {
 			return nil
 		}

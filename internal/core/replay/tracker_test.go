@@ -76,3 +76,17 @@ func TestASweepWaitsOutAStaleFrontOnceAndNotForEachShard(t *testing.T) {
 		}
 	})
 }
+
+func TestATrackerTellsOfEachWait(t *testing.T) {
+	story(t, memside.Options{}, memside.Options{}, func(t *testing.T, p *memtest.Pair) {
+		tracker := replay.NewTracker(p.FeedConfig().Direction)
+		own(t, p)
+		p.Put(1, 1)
+		if p.Must(tracker.AwaitPresent(t.Context())); !tracker.Awaited() {
+			t.Error("a wait went untold")
+		}
+		if p.Must(tracker.AwaitPresent(t.Context())); tracker.Awaited() {
+			t.Error("a position that was known to be passed counted as a wait")
+		}
+	})
+}

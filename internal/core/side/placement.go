@@ -25,6 +25,10 @@ type Placement struct {
 	HomeLanes int `json:"home_lanes,omitempty"`
 	// Moved has the shard, from 0, of each whole table that does not stay at home.
 	Moved map[string]int `json:"moved,omitempty"`
+	// Quiet has the tables that keep to one lane on each shard, with that lane's number, which is taken modulo the shard's lanes.
+	Quiet map[string]int `json:"quiet,omitempty"`
+	// Small has the shard of each sharded table that begins as one chunk. Its lane stays there if MongoDB later splits it.
+	Small map[string]int `json:"small,omitempty"`
 	// IndexedLate lists the tables whose shard key gets its index only after their first copy.
 	IndexedLate []string `json:"indexed_late,omitempty"`
 }

@@ -117,6 +117,9 @@ type Size struct {
 	Bytes int64 `json:"bytes"`
 	// EmbeddedRows lie under those rows, and count in Bytes.
 	EmbeddedRows int64 `json:"embedded_rows,omitempty"`
+	// Inserts and Updates, which include deletes, count the rows written since some moment that all tables share. They are zero if unknown.
+	Inserts int64 `json:"-"`
+	Updates int64 `json:"-"`
 }
 
 // Scanner reads ranges of a side's stored content, past the fence.

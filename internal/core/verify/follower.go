@@ -10,18 +10,8 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/chansync"
 	"github.com/tidemark/tidemark/internal/core/plan"
-	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/replay"
 	"github.com/tidemark/tidemark/internal/core/side"
-)
-
-// A follower reads back what its lane wrote every auditInterval, or as soon as
-// its auditBytes have gathered. At twice that, the lane waits.
-// Each table costs the standby a query, so over many the interval grows, up to longestAuditInterval.
-const (
-	auditInterval         = 500 * time.Millisecond
-	auditIntervalPerTable = 10 * time.Millisecond
-	longestAuditInterval  = 1500 * time.Millisecond
 )
 
 // Follower reads back every version that one lane writes, and judges the lane's
@@ -31,15 +21,15 @@ const (
 // Most reads run beside the lane. It waits only for those of the versions that
 // its next batch would replace unread, which are mostly those of hot keys.
 type Follower struct {
-	checker    Checker
-	stream     int
-	auditBytes int
-	unsettled  func(table string) bool
-	wake       chansync.Signal
-	timer      *time.Timer
-	asked      chan *trial
-	proven     atomic.Pointer[side.Position]
-	hurry      hurry
+	checker   Checker
+	stream    int
+	cadence   cadence
+	unsettled func(table string) bool
+	wake      chansync.Signal
+	timer     *time.Timer
+	asked     chan *trial
+	proven    atomic.Pointer[side.Position]
+	hurry     hurry
 
 	// The rest belongs to the lane's goroutine.
 	through      side.Position
@@ -49,7 +39,6 @@ type Follower struct {
 	families map[side.RowID]belief
 	inquiry  *inquiry
 	audit    *audit
-	auditDue time.Time
 	trials   []*trial
 	// waiting has the trials that have yet to start, and parts those that come first, of one whose rows were too large.
 	waiting, parts []*trial
@@ -65,6 +54,8 @@ type Follower struct {
 type audit struct {
 	*versions
 	through side.Position
+	// room is how many bytes may gather before the lane waits for it.
+	room    int
 	done    chan struct{}
 	doubted []belief
 	inquiry inquiry
@@ -76,9 +67,10 @@ type audit struct {
 func NewFollower(checker Checker, stream, auditBytes int, proven side.Position, unsettled func(table string) bool) *Follower {
 	checker.sizes, checker.own = new(sync.Map), true
 	f := &Follower{
-		checker: checker, stream: stream, auditBytes: auditBytes, unsettled: unsettled,
+		checker: checker, stream: stream, unsettled: unsettled,
 		wake: chansync.NewSignal(), asked: make(chan *trial, MaxWaitingTrials), pending: newVersions(0), families: map[side.RowID]belief{},
 	}
+	f.cadence.bound(checker.Direction, auditBytes)
 	f.timer = time.AfterFunc(0, f.wake.Raise)
 	f.proven.Store(&proven)
 	return f
@@ -248,7 +240,7 @@ func (f *Follower) Turn(ctx context.Context, rewrite replay.Rewrite) error {
 	if err := f.endInquiry(ctx); err != nil {
 		return err
 	}
-	if f.audit != nil && (closed(f.audit.done) || f.pendingBytes >= 2*f.auditBytes) {
+	if f.audit != nil && (closed(f.audit.done) || f.pendingBytes >= f.audit.room) {
 		if err := f.endAudit(ctx, rewrite); err != nil {
 			return err
 		}
@@ -256,10 +248,11 @@ func (f *Follower) Turn(ctx context.Context, rewrite replay.Rewrite) error {
 	if f.audit != nil {
 		return nil
 	}
-	switch wait := time.Until(f.auditDue); {
+	// What an earlier owner applied has waited already, and would wait again under each new one.
+	switch wait, bytes := f.cadence.next(len(f.pending.tables), f.Proven().Before(f.inherited)); {
 	case len(f.pending.list)+len(f.families) == 0:
 		f.prove(f.through)
-	case f.pendingBytes >= f.auditBytes || wait <= 0 && rewrite != nil:
+	case f.pendingBytes >= bytes || wait <= 0 && rewrite != nil:
 		f.startAudit(ctx)
 	case wait > 0:
 		f.timer.Reset(wait)
@@ -283,16 +276,15 @@ func (f *Follower) prove(p side.Position) {
 }
 
 func (f *Follower) startAudit(ctx context.Context) {
-	a := &audit{versions: f.pending, through: f.through, done: make(chan struct{})}
+	a := &audit{versions: f.pending, through: f.through, room: f.cadence.begin(f.pendingBytes), done: make(chan struct{})}
 	f.audit = a
 	f.pending, f.pendingBytes = newVersions(len(a.list)), 0
-	beliefs, tables := make([]belief, 0, len(a.list)), map[*record.Table]bool{}
+	beliefs := make([]belief, 0, len(a.list))
 	for i := range a.list {
 		if !a.list[i].read {
-			beliefs, tables[a.list[i].table] = append(beliefs, a.list[i].belief), true
+			beliefs = append(beliefs, a.list[i].belief)
 		}
 	}
-	f.auditDue = time.Now().Add(min(max(time.Duration(len(tables))*auditIntervalPerTable, auditInterval), longestAuditInterval))
 	families := slices.Collect(maps.Values(f.families))
 	clear(f.families)
 	go func() {

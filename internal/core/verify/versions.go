@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -18,18 +19,20 @@ type version struct {
 
 // versions has the latest version of some keys.
 type versions struct {
-	list  []version
-	index map[side.RowID]int
+	list   []version
+	index  map[side.RowID]int
+	tables map[*record.Table]struct{}
 }
 
 func newVersions(room int) *versions {
-	return &versions{list: make([]version, 0, room), index: make(map[side.RowID]int, room)}
+	return &versions{list: make([]version, 0, room), index: make(map[side.RowID]int, room), tables: map[*record.Table]struct{}{}}
 }
 
 // add lays a later version over what has yet to be read of its key.
 func (vs *versions) add(v version) {
 	i, again := vs.index[v.id()]
 	if !again {
+		vs.tables[v.table] = struct{}{}
 		vs.index[v.id()], vs.list = len(vs.list), append(vs.list, v)
 		return
 	}

@@ -76,6 +76,7 @@ func (w *worker) obeyFeeds(ctx context.Context, orders []api.FeedOrder) {
 		}
 		f.edge.Store(order.Edge)
 		f.release(order.Release)
+		f.press(order.Pressed)
 	}
 }
 
@@ -193,10 +194,11 @@ func (f *feed) prepare() (request side.LogRequest, read func(context.Context, si
 		follower := verify.NewFollower(checker, f.id.Stream, replay.BatchBytes(len(f.checkpoints)), checkpoint.Proven, unsettled)
 		f.followers, config.Followers = append(f.followers, follower), append(config.Followers, sampled{follower, f.hot})
 	}
+	f.lanes = replay.NewFeed(config)
 	for _, ask := range f.early {
 		ask()
 	}
-	f.lanes, f.early = replay.NewFeed(config), nil
+	f.early = nil
 	return side.LogRequest{After: f.lanes.Start(), Replayed: f.lanes.Replayed}, f.lanes.Run
 }
 
@@ -224,6 +226,14 @@ func (f *feed) gather() {
 	}
 }
 
+func (f *feed) hasten(haste plan.Haste) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.lanes != nil {
+		f.lanes.Hasten(haste)
+	}
+}
+
 func (f *feed) setLog(log side.Log) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -236,6 +246,23 @@ func (f *feed) release(p side.Position) {
 	if f.log != nil && p != (side.Position{}) {
 		f.log.Release(p)
 	}
+}
+
+func (f *feed) press(pressed bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, follower := range f.followers {
+		follower.Press(pressed)
+	}
+}
+
+// overdue returns a proof's age without the time for which the lanes have chosen to put off reading back.
+func (f *feed) overdue(age time.Duration) time.Duration {
+	var delay time.Duration
+	for _, follower := range f.followers {
+		delay = max(delay, follower.Delay())
+	}
+	return age - delay
 }
 
 // sample feeds the gauges. While the head cannot be read, they only rise.
@@ -272,7 +299,7 @@ func (f *feed) report() api.FeedReport {
 	f.gather()
 	f.proof.Reach(plan.LeastProven(f.checkpoints))
 	report := api.FeedReport{Feed: f.id, Lanes: slices.Clone(f.checkpoints), Lag: f.lag.Age(), SpoolLag: f.near.Age(), ProofAge: f.proof.Age(), Fault: f.fault.Swap(nil), Held: f.held.Swap(false)}
-	reached, idle := f.reached, report.ProofAge != nil && *report.ProofAge < troubleTime && !f.failedWithin(failureMemory)
+	reached, idle := f.reached, report.ProofAge != nil && f.overdue(*report.ProofAge) < troubleTime && !f.failedWithin(failureMemory)
 	f.reached = f.slowest()
 	report.Health = f.health(f.reached != reached || idle || report.Held)
 	return report
@@ -293,7 +320,9 @@ func (f *feed) behind(r api.FeedReport) bool {
 	if r.ProofAge == nil {
 		return time.Since(f.began) > troubleTime
 	}
-	return *r.ProofAge > troubleTime
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.overdue(*r.ProofAge) > troubleTime || !f.id.Watch && r.Lag != nil && *r.Lag > troubleTime
 }
 
 // ask passes a question to its lane's follower, if this worker has it.
@@ -303,7 +332,9 @@ func (w *worker) ask(question api.Question) {
 		return
 	}
 	ask := func() {
-		f.followers[question.Lane.Index%len(f.followers)].Try(question.Suspects, f.scope.sides.Table, func(verdicts []plan.Verdict) {
+		lane := question.Lane.Index % len(f.followers)
+		f.lanes.Asked(lane)
+		f.followers[lane].Try(question.Suspects, f.scope.sides.Table, func(verdicts []plan.Verdict) {
 			w.mu.Lock()
 			defer w.mu.Unlock()
 			w.answers = append(w.answers, api.Answer{ID: question.ID, Verdicts: verdicts})

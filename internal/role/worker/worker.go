@@ -127,6 +127,7 @@ func (w *worker) heartbeat(ctx context.Context) (api.Orders, error) {
 		Replay:  api.Replay{Changes: w.counts.Changes.Swap(0), Writes: w.counts.Writes.Swap(0), CheckedBytes: w.checked.Swap(0)},
 		Opening: w.scope == nil, PacedBytes: w.paced.Swap(0), Room: idle.Room(), Hot: w.hot.take(), Reigns: w.witnesses.Reigns(),
 	}
+	report.AwaitedReplay = w.scope != nil && w.scope.tracker.Awaited()
 	troubled := false
 	for _, f := range w.feeds {
 		r := f.report()
@@ -179,6 +180,7 @@ func (w *worker) obey(ctx context.Context, orders api.Orders) {
 	w.obeyFeeds(ctx, orders.Feeds)
 	for _, f := range w.feeds {
 		f.lull.Allow(orders.Idle || orders.WatchIdle && f.id.Watch)
+		f.hasten(orders.Haste)
 	}
 	w.obeyTasks(ctx, orders.Tasks)
 	for _, question := range orders.Questions {

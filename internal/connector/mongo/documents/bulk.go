@@ -52,6 +52,8 @@ func (c *Collection) fault(key record.Key, err error) *Fault {
 type Bulk struct {
 	// AnyOrder says that different keys may change places even where their values could collide.
 	AnyOrder bool
+	// Grouped lets the rows of PutAgain and Replace share updates, on a sharded cluster. Send may then give ErrGroupRefused.
+	Grouped bool
 	// Singly sends each write in a command of its own. See WantsSingly.
 	Singly bool
 	// Resharded has, by collection, the fields of a shard key that was not planned. It is for Put, PutOver and Delete.
@@ -74,6 +76,8 @@ type bulkWrite struct {
 	early bool
 	// expected marks an upsert whose key is likely to hold a document.
 	expected bool
+	// again marks an upsert of a whole row whose key may well hold a document.
+	again bool
 	// vacant marks an insert whose _id no read has found on any shard, or is deleted first.
 	vacant bool
 }
@@ -153,7 +157,7 @@ func (b *Bulk) PutOver(c *Collection, stored mapping.Stored, op record.Op, row r
 
 // Replace is Put for a key that is likely to hold a document, which makes it cheaper.
 func (b *Bulk) Replace(c *Collection, key record.Key, row record.Row) {
-	if b.Put(c, key, row); c.LooseKey == nil {
+	if b.PutAgain(c, key, row); c.LooseKey == nil {
 		b.writes[len(b.writes)-1].expected = true
 	}
 }

@@ -10,6 +10,9 @@
 package documents
 
 import (
+	"sync/atomic"
+	"time"
+
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
@@ -33,12 +36,14 @@ type Collection struct {
 	fieldBytes int
 	// hashes is what Hashing has the server set in each document.
 	hashes bson.D
+	// groupsFrom is when the collection takes groups again, if one has failed.
+	groupsFrom *atomic.Pointer[time.Time]
 }
 
 // Of returns a mapped table's collection in a database.
 func Of(db *mongo.Database, t *record.Table) *Collection {
 	const besideName = 8
-	c := &Collection{Collection: db.Collection(t.Collection), Table: t, Codec: mapping.NewCodec(t)}
+	c := &Collection{Collection: db.Collection(t.Collection), Table: t, Codec: mapping.NewCodec(t), groupsFrom: new(atomic.Pointer[time.Time])}
 	for column := range t.Columns {
 		c.fieldBytes += len(c.Codec.Path(column)) + besideName
 	}

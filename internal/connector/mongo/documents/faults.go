@@ -21,6 +21,7 @@ const (
 	codeShardKeyNotFound    = 61
 	codeImmutableField      = 66
 	codeInvalidOptions      = 72
+	codeWriteConflict       = 112
 	codeValidationFailed    = 121
 	codeParallelArrays      = 171
 	codeTooLargeForCache    = 388

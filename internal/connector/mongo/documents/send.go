@@ -32,10 +32,18 @@ func (b *Bulk) Send(ctx context.Context, sharded bool) error {
 	if sharded { // A router sends ordered writes one at a time wherever the shard changes.
 		early, ordered, free = b.splitByOrder()
 	}
-	for i, writes := range [][]bulkWrite{early, ordered, free} {
-		if err := b.sendWrites(ctx, writes, i == 1); err != nil {
-			return err
-		}
+	err := b.sendWrites(ctx, early, false)
+	if err == nil {
+		err = b.sendWrites(ctx, ordered, true)
+	}
+	if err == nil && b.Grouped {
+		free, err = b.sendGroups(ctx, free)
+	}
+	if err == nil {
+		err = b.sendWrites(ctx, free, false)
+	}
+	if err != nil {
+		return err
 	}
 	return b.proofread(ctx)
 }
@@ -61,8 +69,13 @@ func (b *Bulk) splitByOrder() (early, ordered, free []bulkWrite) {
 			free = append(free, w)
 		}
 	}
-	slices.SortStableFunc(free, func(v, w bulkWrite) int { return strings.Compare(v.verb, w.verb) }) // for longer runs of updates
+	sortForRuns(free)
 	return early, ordered, free
+}
+
+// sortForRuns brings updates together, for longer runs of them.
+func sortForRuns(writes []bulkWrite) {
+	slices.SortStableFunc(writes, func(v, w bulkWrite) int { return strings.Compare(v.verb, w.verb) })
 }
 
 func (b *Bulk) sendWrites(ctx context.Context, writes []bulkWrite, ordered bool) error {
@@ -155,16 +168,16 @@ func (c *Collection) runWrites(ctx context.Context, command bson.Raw) (written i
 func sendBulkWrite(ctx context.Context, dst, buffer []byte, writes []bulkWrite, ordered bool) error {
 	c := writes[0].collection
 	receipts := slices.ContainsFunc(writes, func(w bulkWrite) bool { return w.collection.Table.Claimed })
-	reply, err := c.Database().Client().Database("admin").RunCommand(ctx, c.withBypass(ctx, appendBulkCommand(dst, buffer, writes, ordered), receipts)).Raw()
+	reply, err := c.Database().Client().Database("admin").RunCommand(ctx, c.withBypass(ctx, appendBulkCommand(dst, buffer, writes, ordered, true), receipts)).Raw()
 	if err != nil {
 		return err
 	}
 	return firstFailure(reply.Lookup("cursor", "firstBatch", "0"), "idx")
 }
 
-func appendBulkCommand(dst, buffer []byte, writes []bulkWrite, ordered bool) bson.Raw {
+func appendBulkCommand(dst, buffer []byte, writes []bulkWrite, ordered, errorsOnly bool) bson.Raw {
 	start, dst := bsoncore.AppendDocumentStart(dst)
-	dst = bsoncore.AppendBooleanElement(bsoncore.AppendInt32Element(dst, "bulkWrite", 1), "errorsOnly", true)
+	dst = bsoncore.AppendBooleanElement(bsoncore.AppendInt32Element(dst, "bulkWrite", 1), "errorsOnly", errorsOnly)
 	list, dst := bsoncore.AppendArrayElementStart(bsoncore.AppendBooleanElement(dst, "ordered", ordered), "ops")
 	var item int32
 	var collections []*Collection

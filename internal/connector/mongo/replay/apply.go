@@ -74,7 +74,7 @@ func lastKeyFirst(changes []side.Change) []side.Change {
 
 // ApplyUnder vacates the tables that it is asked to, so that only the final values of their rows can collide.
 func (s *Receiver) ApplyUnder(outside context.Context, batch side.Batch, vacate func(*store.Collection) bool) error {
-	moves, lost := batch.Moves(), losses{began: time.Now()}
+	moves, lost, grouped := batch.Moves(), losses{began: time.Now()}, true
 	return s.Run(outside, store.Guarded{
 		AtHome: slices.ContainsFunc(moves, func(m side.Move) bool { return s.Guards.Lane(m.Lane).AtHome() }),
 		Scope:  store.Scope{Tables: gatedTables(batch.Changes)}, Refused: side.ErrCursorMoved,
@@ -85,7 +85,11 @@ func (s *Receiver) ApplyUnder(outside context.Context, batch side.Batch, vacate 
 			}
 			plan := replayPlan{side: s, gates: v.Gates, held: map[*store.Collection]map[string]documents.Holding{}, marked: map[*store.Collection][]record.Key{}}
 			plan.writes.AnyOrder = !slices.ContainsFunc(batch.Changes, func(c side.Change) bool { return keepsLogOrder(c.Table) })
-			if err := plan.send(ctx, outsideWipes(v, batch.Changes), vacate); err != nil {
+			plan.writes.Grouped = grouped
+			if err := plan.send(ctx, outsideWipes(v, batch.Changes), vacate); errors.Is(err, documents.ErrGroupRefused) {
+				grouped = false
+				return store.ErrConflict // for another try
+			} else if err != nil {
 				if store.Transient(err) {
 					s.afterLoss(outside, v, batch, &lost)
 				}
@@ -171,7 +175,7 @@ func (p *replayPlan) send(ctx context.Context, changes []side.Change, vacate fun
 		if err := p.writes.Send(ctx, p.side.Sharded()); err != nil {
 			return err
 		}
-		p.writes, changes = documents.Bulk{AnyOrder: p.writes.AnyOrder}, changes[count:]
+		p.writes, changes = documents.Bulk{AnyOrder: p.writes.AnyOrder, Grouped: p.writes.Grouped}, changes[count:]
 	}
 	return nil
 }
@@ -188,14 +192,14 @@ func (p *replayPlan) add(c *store.Collection, change side.Change) {
 	case !isPartial(change) && change.Existed && p.gates[c.Table.Name].Clean():
 		p.writes.Replace(c.Collection, key, change.Row)
 	case !isPartial(change):
-		p.put(c, key, change.Row)
+		p.put(c, key, change.Row, change.Existed)
 	case held == nil || exists && !old.Marked:
 		p.writes.Patch(c.Collection, key, change.Row)
 	case old.Stub != nil:
 		if merged := record.Merge(old.Stub, change.Row); merged.Partial() {
 			p.mark(c, key, merged)
 		} else {
-			p.put(c, key, merged)
+			p.put(c, key, merged, false)
 		}
 	case !exists && p.marks(c, key):
 		p.mark(c, key, change.Row)
@@ -208,8 +212,12 @@ func (p *replayPlan) marks(c *store.Collection, key record.Key) bool {
 	return !foreign && p.gates[c.Table.Name].Marking()
 }
 
-func (p *replayPlan) put(c *store.Collection, key record.Key, row record.Row) {
-	p.writes.Put(c.Collection, key, row)
+func (p *replayPlan) put(c *store.Collection, key record.Key, row record.Row, again bool) {
+	if again {
+		p.writes.PutAgain(c.Collection, key, row)
+	} else {
+		p.writes.Put(c.Collection, key, row)
+	}
 	if held := p.held[c]; held != nil {
 		held[string(key)] = documents.Holding{}
 	}

@@ -28,6 +28,9 @@ func (s *Shaper) Arrange(ctx context.Context, sizes []side.Size) (side.Placement
 	}
 	p := placement.Arrange(s.Config.Tables, sizes, len(room))
 	problems := append(s.wholeTables(sizes), s.tooLarge(p, sizes, slices.Min(room))...)
+	if err := s.gather(ctx, &p, sizes); err != nil {
+		return p, problems, fmt.Errorf("place the small tables: %w", err)
+	}
 	if len(p.Moved) > 0 {
 		login, err := access.ReadLogin(ctx, s.Admin)
 		if err != nil {

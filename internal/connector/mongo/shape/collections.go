@@ -45,12 +45,7 @@ func (s *Shaper) CreateCollections(ctx context.Context, tables []*record.Table) 
 	if err := s.CreateClaims(ctx); err != nil {
 		return err
 	}
-	return store.InParallel(ctx, tables, func(ctx context.Context, t *record.Table) error {
-		if err := s.createCollection(ctx, t.Collection, shardKeyFor(s.CollectionOf(t))); err != nil {
-			return fmt.Errorf("table %q: %w", t.Name, err)
-		}
-		return nil
-	})
+	return s.createPlaced(ctx, tables, func(t *record.Table) string { return t.Collection })
 }
 
 // CreateMissing makes again the collections that someone has dropped.

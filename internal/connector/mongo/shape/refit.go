@@ -90,7 +90,7 @@ func (s *Shaper) replace(ctx context.Context, c *store.Collection, old bson.Bina
 		return err
 	}
 	spare := s.DB.Collection(fmt.Sprintf("%s.%x", s.Control.Name(), old.Data))
-	if err := s.createCollection(ctx, spare.Name(), shardKeyFor(c)); err != nil {
+	if err := s.createPlaced(ctx, []*record.Table{c.Table}, func(*record.Table) string { return spare.Name() }); err != nil {
 		return err
 	}
 	if err := s.CallOffBuilds(ctx, c.Name()); err != nil {

@@ -35,6 +35,7 @@ func (s *Reader) Sizes(ctx context.Context) ([]side.Size, error) {
 			if r := relations[child.Name]; r != nil {
 				sizes[i].Bytes += byOID[r.OID].Bytes
 				sizes[i].EmbeddedRows += byOID[r.OID].Rows
+				sizes[i].Updates += byOID[r.OID].Inserts + byOID[r.OID].Updates // each changes its parent's document
 			}
 		}
 	}

@@ -28,14 +28,15 @@ func (s State) Sizes(ctx context.Context, tables []uint32) (map[uint32]Size, err
 	rows, _ := s.Pool.Query(ctx, `
 		SELECT root, coalesce(sum(pages * CASE WHEN reltuples > 0 AND relpages > 0 THEN reltuples / relpages ELSE 40 END), 0)::int8,
 		       coalesce(sum(heap + coalesce(pg_relation_size(nullif(reltoastrelid, 0)), 0)), 0)::int8, coalesce(sum(pages), 0)::int8,
-		       bool_or(pages > 0 AND NOT (reltuples > 0 AND relpages > 0))
+		       bool_or(pages > 0 AND NOT (reltuples > 0 AND relpages > 0)), sum(pg_stat_get_tuples_inserted(c.oid))::int8,
+		       sum(pg_stat_get_tuples_updated(c.oid) + pg_stat_get_tuples_deleted(c.oid))::int8
 		FROM (`+membersQuery+`) AS m JOIN pg_class c ON c.oid = member, pg_relation_size(c.oid) AS heap,
 		     div(heap, current_setting('block_size')::int) AS pages
 		GROUP BY root`, tables)
 	sizes := map[uint32]Size{}
 	var table uint32
 	var size Size
-	_, err := pgx.ForEachRow(rows, []any{&table, &size.Rows, &size.Bytes, &size.Pages, &size.Guessed}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&table, &size.Rows, &size.Bytes, &size.Pages, &size.Guessed, &size.Inserts, &size.Updates}, func() error {
 		sizes[table] = size
 		return nil
 	})

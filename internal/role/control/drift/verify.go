@@ -116,6 +116,7 @@ func (k *Keeper) awaitBatches(ctx context.Context, now schedule.Situation) error
 // AwaitProof waits until the sides' streams have been checked up to their
 // present heads, and the suspects that this turned up have their verdicts.
 func (k *Keeper) AwaitProof(ctx context.Context, now schedule.Situation, roles ...side.Role) error {
+	defer k.term.Board.Press()()
 	goal, err := duty.BothHeads(ctx, now.Sides)
 	if err != nil {
 		return err

@@ -60,10 +60,13 @@ type Board struct {
 	overdue     bool
 	reservation reservation
 	hushes      int
+	presses     int
 	active      activity
 	lastClaim   uint64
 	replay      api.Replay
 	copyWaits   waits
+	// replayAwaited is when a job's task last waited for replay.
+	replayAwaited time.Time
 	// size sums up the tables' sizes.
 	size side.Size
 }
@@ -136,7 +139,7 @@ func (b *Board) Heartbeat(report api.Report) (api.Orders, []Fault) {
 		b.replay.CheckedBytes += report.Replay.CheckedBytes
 	}
 	b.hearReach(w, report.Unreached, report.Silent)
-	orders := api.Orders{StateRevision: b.Serial, Interval: b.interval(), Idle: b.idle(w, report), WatchIdle: b.watchIdle()}
+	orders := api.Orders{StateRevision: b.Serial, Interval: b.interval(), Idle: b.idle(w, report), WatchIdle: b.watchIdle(), Haste: b.haste(report)}
 	if len(b.State.Jobs) > 0 && len(w.tasks) == 0 {
 		// It is waiting for a job's next step, and all the others with it.
 		orders.Interval = max(leastInterval, orders.Interval/2)

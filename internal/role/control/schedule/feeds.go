@@ -280,9 +280,13 @@ func (b *Board) waits(f *feed) bool {
 
 func (b *Board) feedOrders(w *worker) []api.FeedOrder {
 	var orders []api.FeedOrder
+	pressing := len(w.feeds) > 0 && b.pressing()
 	for _, f := range w.feeds {
 		if !b.waits(f) {
-			orders = append(orders, api.FeedOrder{Feed: f.Feed, Lanes: slices.Clone(f.Lanes), Edge: f.Edge, EarlierEdge: f.EarlierEdge, Release: b.released[f.stream()]})
+			orders = append(orders, api.FeedOrder{
+				Feed: f.Feed, Lanes: slices.Clone(f.Lanes), Edge: f.Edge, EarlierEdge: f.EarlierEdge, Release: b.released[f.stream()],
+				Pressed: pressing || f.wantsProof(),
+			})
 		}
 	}
 	return orders

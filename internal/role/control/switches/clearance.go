@@ -219,7 +219,11 @@ func (s *Switcher) awaitProof(ctx context.Context, now schedule.Situation, o ord
 		if err := retry.Until(ctx, func() (bool, error) { return s.term.Board.Hushed(), nil }); err != nil {
 			return err
 		}
-		return s.drift.AwaitProof(ctx, now, o.To)
+		began := time.Now()
+		if err := s.drift.AwaitProof(ctx, now, o.To); err != nil {
+			return err
+		}
+		return s.awaitReadBack(ctx, began)
 	} else if o.AcceptUnchecked {
 		return nil
 	}
@@ -231,6 +235,19 @@ func (s *Switcher) awaitProof(ctx context.Context, now schedule.Situation, o ord
 		return fmt.Errorf("the source may have foreign writes that have yet to be checked: %w; %s", err, status.AcceptUnchecked)
 	}
 	return nil
+}
+
+// awaitReadBack gives the lanes time to read back what they had put off until the hush, so that a
+// fault among it stops the switch. How old a proof may be is for the blockers to say.
+func (s *Switcher) awaitReadBack(ctx context.Context, began time.Time) error {
+	const fresh = 2 * time.Second
+	current := func() (bool, error) { return s.term.Board.Replication().ProofAge <= fresh, nil }
+	waitCtx, cancel := context.WithDeadline(ctx, began.Add(fresh))
+	defer cancel()
+	if retry.Until(waitCtx, current) != nil {
+		return nil //nolint:nilerr // it is slow, and not just put off
+	}
+	return s.drift.AwaitVerdicts(ctx)
 }
 
 func describeFailure(what string, err error) error {

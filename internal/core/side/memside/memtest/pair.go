@@ -48,15 +48,23 @@ func NewPair(t *testing.T, source, target memside.Options) *Pair {
 			{Name: "id", Type: record.Int64}, {Name: "value", Type: record.Int64}, {Name: "note", Type: record.Text},
 		}},
 	}
-	p.Live, p.Standby = p.open(p.Source), p.open(p.Target)
+	p.Live, p.Standby = p.open(p.Source, p.Table), p.open(p.Target, p.Table)
 	return p
 }
 
-func (p *Pair) open(store *memside.Store) side.Side {
-	s, err := store.Open(p.t.Context(), side.Config{Migration: "story", Tables: []*record.Table{p.Table}, Placement: side.Placement{ByKey: true}})
+// Add opens the sides again, with more tables.
+func (p *Pair) Add(tables ...*record.Table) {
+	tables = append(slices.Clip(tables), p.Table)
+	p.Live, p.Standby = p.open(p.Source, tables...), p.open(p.Target, tables...)
+}
+
+func (p *Pair) open(store *memside.Store, tables ...*record.Table) side.Side {
+	s, err := store.Open(p.t.Context(), side.Config{Migration: "story", Tables: tables, Placement: side.Placement{ByKey: true}})
 	p.Must(err)
 	if creator := s.As.TableCreator; creator != nil {
-		p.Must(creator.CreateTable(p.t.Context(), p.Table))
+		for _, table := range tables {
+			p.Must(creator.CreateTable(p.t.Context(), table))
+		}
 	}
 	p.Must(s.Prepare(p.t.Context()))
 	store.Intercept(func(ctx context.Context, call memside.Call, deliver func(context.Context) error) error {

@@ -1,0 +1,154 @@
+package shape
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/connector/mongo/access"
+	"github.com/tidemark/tidemark/internal/connector/mongo/call"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
+	"github.com/tidemark/tidemark/internal/core/placement"
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// An empty collection whose whole range is in a zone is sharded as one chunk, on that zone's shard. The zone
+// is then taken away, so that the balancer can split a collection that grows: see journal/placing-many-tables.md.
+
+func (s *Shaper) zonePrefix() string { return "tidemark/" + s.DB.Name() + "/" }
+
+// gather places the small tables, if the login may use zones. A collection that exists stays as it lies.
+func (s *Shaper) gather(ctx context.Context, p *side.Placement, sizes []side.Size) error {
+	if p.Shards == 0 || p.Quiet == nil {
+		return nil
+	}
+	login, err := access.ReadLogin(ctx, s.Admin)
+	if err != nil || !login.Allows("", "", "enableSharding") || !login.Allows("config", "tags", "find") || !login.Allows("config", "shards", "find") {
+		return err
+	}
+	catalog, err := s.Catalog(ctx)
+	if err == nil {
+		placement.Gather(p, s.Config.Tables, sizes, func(t *record.Table) bool { return catalog[t.Collection].Name == "" || isBar(catalog[t.Collection]) })
+	}
+	return err
+}
+
+// createPlaced makes the tables' collections under the given names.
+func (s *Shaper) createPlaced(ctx context.Context, tables []*record.Table, nameOf func(*record.Table) string) error {
+	zones, err := s.openZones(ctx, tables, nameOf)
+	if err != nil {
+		return fmt.Errorf("make zones for the small tables: %w", err)
+	}
+	err = store.InParallel(ctx, tables, func(ctx context.Context, t *record.Table) (err error) {
+		key := shardKeyFor(s.CollectionOf(t))
+		if zone := zones[t]; zone != "" {
+			// If the range is in somebody else's zone, that decides.
+			err = store.Ignoring(s.setZone(ctx, s.Namespace(nameOf(t)), bound(key, bson.MinKey{}), bound(key, bson.MaxKey{}), zone), store.CodeRangeOverlap)
+		}
+		if err == nil {
+			err = s.createCollection(ctx, nameOf(t), key)
+		}
+		if err != nil {
+			return fmt.Errorf("table %q: %w", t.Name, err)
+		}
+		return nil
+	})
+	if err != nil || len(s.Config.Placement.Small) == 0 {
+		return err
+	}
+	// A login that has lost its rights makes collections that span the shards, which only costs speed.
+	if err := store.Ignoring(s.dropZones(ctx), store.CodeUnauthorized); err != nil {
+		return fmt.Errorf("remove the zones of the small tables: %w", err)
+	}
+	return nil
+}
+
+// openZones returns the zone of each small table that has no collection yet.
+func (s *Shaper) openZones(ctx context.Context, tables []*record.Table, nameOf func(*record.Table) string) (map[*record.Table]string, error) {
+	small := slices.DeleteFunc(slices.Clone(tables), func(t *record.Table) bool {
+		_, listed := s.Config.Placement.Small[t.Name]
+		place := s.CollectionOf(t).Place
+		return !listed || place.ShardKey == nil || place.Loose
+	})
+	if len(small) == 0 {
+		return nil, nil
+	}
+	existing, err := s.DB.ListCollectionNames(ctx, store.Doc())
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(existing)
+	zones, ofShard := map[*record.Table]string{}, map[int]string{}
+	for _, t := range small {
+		if _, exists := slices.BinarySearch(existing, nameOf(t)); exists {
+			continue
+		}
+		shard := s.Config.Placement.Small[t.Name]
+		if ofShard[shard] == "" {
+			guards, filter := s.Guards.On(shard)
+			name, err := ShardOf(ctx, guards, filter)
+			if err != nil {
+				return nil, err
+			}
+			ofShard[shard] = s.zonePrefix() + name
+			if err := s.changeZones(ctx, store.Doc("addShardToZone", name, "zone", ofShard[shard])); err != nil {
+				return nil, store.Ignoring(err, store.CodeUnauthorized)
+			}
+		}
+		zones[t] = ofShard[shard]
+	}
+	return zones, nil
+}
+
+func bound(key bson.D, value any) (fields bson.D) {
+	for _, field := range key {
+		fields = append(fields, bson.E{Key: field.Key, Value: value})
+	}
+	return fields
+}
+
+// setZone frees the range if zone is nil.
+func (s *Shaper) setZone(ctx context.Context, namespace string, from, to, zone any) error {
+	return s.changeZones(ctx, store.Doc("updateZoneKeyRange", namespace, "min", from, "max", to, "zone", zone))
+}
+
+// changeZones sends no write concern, which these commands refuse. The router asks for a majority.
+func (s *Shaper) changeZones(ctx context.Context, command bson.D) error {
+	return call.Limited(ctx, func(ctx context.Context) error { return s.Admin.RunCommand(ctx, command).Err() })
+}
+
+// dropZones removes the database's zones, including those that a dead process has left.
+func (s *Shaper) dropZones(ctx context.Context) error {
+	type zoned struct {
+		Namespace string `bson:"ns"`
+		Min, Max  bson.Raw
+	}
+	type tagged struct {
+		Name string `bson:"_id"`
+		Tags []string
+	}
+	config := s.DB.Client().Database("config")
+	found, err := config.Collection("shards").Find(ctx, store.Doc())
+	shards, err := store.All[tagged](ctx, found, err)
+	if err != nil {
+		return err
+	}
+	return store.InParallel(ctx, shards, func(ctx context.Context, shard tagged) error {
+		zone := s.zonePrefix() + shard.Name
+		if !slices.Contains(shard.Tags, zone) {
+			return nil
+		}
+		found, err := config.Collection("tags").Find(ctx, store.Doc("tag", zone))
+		ranges, err := store.All[zoned](ctx, found, err)
+		if err == nil {
+			err = store.InParallel(ctx, ranges, func(ctx context.Context, r zoned) error { return s.setZone(ctx, r.Namespace, r.Min, r.Max, nil) })
+		}
+		if err == nil {
+			err = s.changeZones(ctx, store.Doc("removeShardFromZone", shard.Name, "zone", zone))
+		}
+		return store.Ignoring(err, store.CodeZoneInUse) // by another call, which will come here too
+	})
+}

@@ -1,0 +1,61 @@
+package mongo
+
+import (
+	"fmt"
+	"testing"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
+	"github.com/tidemark/tidemark/internal/core/placement"
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
+)
+
+func smallTablesLieOnOneShardEach(t *testing.T, c *mongotest.Cluster) {
+	tables := []*record.Table{accounts()}
+	for n := range placement.ManyTables {
+		table := accounts()
+		table.Name = fmt.Sprint("t", n)
+		tables = append(tables, table)
+	}
+	f, sizes := newFixture(t, c, tables...), make([]side.Size, len(tables))
+	p, _, err := f.side.Arrange(f.ctx, sizes)
+	f.require(err == nil && p.Small == nil, "a login that may not use zones has placed %d tables: %v", len(p.Small), err)
+
+	withAudit(f).config.URL = f.database.AdminURL
+	f.ok(f.admin.CreateCollection(f.ctx, "t50"))
+	f.config.Placement, _, err = f.open().Arrange(f.ctx, sizes)
+	f.require(err == nil && len(f.config.Placement.Small) == len(tables)-1, "%d tables are placed: %v", len(f.config.Placement.Small), err)
+	f.config.Tables = f.config.Tables[:4]
+	f.side = f.open()
+	f.copying()
+	config := c.Admin.Database("config")
+	count := func(collection string, filter bson.D) int64 {
+		n, err := config.Collection(collection).CountDocuments(f.ctx, filter)
+		f.ok(err)
+		return n
+	}
+	for shard, table := range f.config.Tables {
+		guards, filter := f.side.Guards.On(shard)
+		name, err := shape.ShardOf(f.ctx, guards, filter)
+		f.ok(err)
+		entry, err := config.Collection("collections").FindOne(f.ctx, store.Doc("_id", f.side.Namespace(table.Collection))).Raw()
+		f.ok(err)
+		uuid := entry.Lookup("uuid")
+		f.require(count("chunks", store.Doc("uuid", uuid)) == 1 && count("chunks", store.Doc("uuid", uuid, "shard", name)) == 1, "%s is not one chunk on %s", table.Name, name)
+	}
+	f.require(count("tags", store.Doc())+count("shards", store.Doc("tags.0", store.Doc("$exists", true))) == 0, "a zone is left")
+	before := f.twoPhaseCommits()
+	f.okay(f.side.Load(f.ctx, f.loadOf(manyAccounts(500, 0)...)))
+	f.replay(f.puts(manyAccounts(600, 1))...)
+	f.require(f.twoPhaseCommits() == before, "a small table's transactions spanned shards")
+
+	// The balancer does this to a table that has grown.
+	f.ok(c.Admin.Database("admin").RunCommand(f.ctx, store.Doc("split", f.side.Namespace("accounts"), "middle", store.Doc("_id", int64(0)))).Err())
+	f.moveChunk(1)
+	f.replay(f.puts(manyAccounts(700, 2))...)
+	f.wantRows(manyAccounts(700, 2)...)
+}
