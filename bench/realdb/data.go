@@ -23,6 +23,8 @@ const (
 	fieldBytes = 32
 	// partRows is how many rows one connection loads at a time.
 	partRows = 50_000
+	// largeTables is how many tables are large, where the others are small.
+	largeTables = 20
 )
 
 var columns = []string{"id", "account", "balance", "created", "status", "ref", "memo"}
@@ -54,10 +56,10 @@ const (
 // dataset is some like tables, whose values every tool can carry exactly.
 type dataset struct {
 	tables, rowBytes, partitions int
-	// rows is how many each table has.
-	rows    int64
-	keys    keyKind
-	indexes []index
+	// rows is how many each table has. Those after the first largeTables have smallRows, unless that is 0.
+	rows, smallRows int64
+	keys            keyKind
+	indexes         []index
 	// jsonb cuts the memo into fields of fieldBytes.
 	jsonb bool
 	// lines gives the first table a child, and embedded puts that into its documents.
@@ -92,8 +94,17 @@ func (r row) bumped() row {
 
 func tableName(n int) string { return "t" + strconv.Itoa(n) }
 
-func (d dataset) allRows() int64 {
-	all := d.rows * int64(d.tables)
+func (d dataset) rowsOf(table int) int64 {
+	if d.smallRows > 0 && table >= largeTables {
+		return d.smallRows
+	}
+	return d.rows
+}
+
+func (d dataset) allRows() (all int64) {
+	for n := range d.tables {
+		all += d.rowsOf(n)
+	}
 	for parent := int64(0); d.lines && parent < d.rows; parent++ {
 		all += d.linesOf(parent)
 	}
@@ -142,7 +153,7 @@ func (d dataset) create(ctx context.Context, r *rig) error {
 	group, filling := errgroup.WithContext(ctx)
 	group.SetLimit(writers)
 	for n := range d.tables {
-		group.Go(func() error { return d.fill(filling, r, tableName(n)) })
+		group.Go(func() error { return d.fill(filling, r, tableName(n), d.rowsOf(n)) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
@@ -156,7 +167,7 @@ func (d dataset) create(ctx context.Context, r *rig) error {
 	return err
 }
 
-func (d dataset) fill(ctx context.Context, r *rig, table string) error {
+func (d dataset) fill(ctx context.Context, r *rig, table string, count int64) error {
 	keyType, memoType := "bigint", "text"
 	if d.jsonb {
 		memoType = "jsonb"
@@ -181,10 +192,10 @@ func (d dataset) fill(ctx context.Context, r *rig, table string) error {
 	}
 	group, loading := errgroup.WithContext(ctx)
 	group.SetLimit(writers)
-	part := min(partRows, d.rows/writers+1000)
-	for from := int64(0); from < d.rows; from += part {
+	part := min(partRows, count/writers+1000)
+	for from := int64(0); from < count; from += part {
 		group.Go(func() error {
-			rows := pgx.CopyFromSlice(int(min(part, d.rows-from)), func(i int) ([]any, error) { return d.row(from + int64(i)).values(), nil })
+			rows := pgx.CopyFromSlice(int(min(part, count-from)), func(i int) ([]any, error) { return d.row(from + int64(i)).values(), nil })
 			_, err := r.app.CopyFrom(loading, pgx.Identifier{table}, columns, rows)
 			return err
 		})

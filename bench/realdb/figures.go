@@ -44,9 +44,8 @@ var figures = map[string]figure{
 	"regret":      trafficOn(1_000_000, func(r *rig) []run { return r.eachTidemark(switching(rollBackAtOnce)) }),
 	"application": trafficOn(1_000_000, func(r *rig) []run { return r.eachTidemark(switching(aroundFinish)) }),
 	"return":      trafficOn(2_000_000, func(r *rig) []run { return r.eachTidemark(switching(drainBack)) }),
-	"peak": {data: dataset{tables: 900, rows: 20_000, rowBytes: narrowBytes}, leastRows: trafficRows, runs: func(r *rig) []run {
-		return r.eachTidemark(withStores(throughThePeak))
-	}},
+	"peak":        peakOn(20_000, 0, trafficRows),
+	"peak-large":  peakOn(724_000, 4000, 3*trafficRows),
 
 	"backlog-wide":  wideInserts(false, draining(singleRows)),
 	"backlog-jsonb": wideInserts(true, draining(singleRows)),
@@ -60,6 +59,12 @@ func copyOf(data dataset) figure {
 
 func trafficOn(rows int64, runs func(*rig) []run) figure {
 	return figure{data: dataset{tables: 1, rows: rows, rowBytes: narrowBytes}, leastRows: trafficRows, runs: runs}
+}
+
+func peakOn(rows, smallRows, leastRows int64) figure {
+	return figure{data: dataset{tables: 900, rows: rows, smallRows: smallRows, rowBytes: narrowBytes}, leastRows: leastRows, runs: func(r *rig) []run {
+		return r.eachTidemark(withStores(throughThePeak))
+	}}
 }
 
 func wideInserts(jsonb bool, s scenario) figure {

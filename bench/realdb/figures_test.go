@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"os/exec"
+	"strconv"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/budget"
@@ -21,8 +22,12 @@ func TestEveryFigureRunsAtATinySize(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			budget.Admit(t, 1)
+			tables := 10
+			if figures[name].data.smallRows > 0 {
+				tables += largeTables
+			}
 			command := exec.CommandContext(t.Context(), "go", "run", ".", name, "--json", "--tidemark", clitest.Binary, "--limits",
-				"--rounds", "1", "--scale", "0.001", "--tables", "10", "--writes", "2000", "--duration", "500ms")
+				"--rounds", "1", "--scale", "0.001", "--tables", strconv.Itoa(tables), "--writes", "2000", "--duration", "500ms")
 			var text bytes.Buffer
 			command.Stderr = &text
 			output, err := command.Output()

@@ -28,14 +28,19 @@ type load struct {
 	running         sync.WaitGroup
 }
 
-// startLoad starts the writers. Transfers have the last tenth of the rows to themselves, so that they meet no conflict.
+// divide gives transfers the last tenth of a table's rows to themselves, so that they meet no conflict.
+func divide(rows int64) (updateRows, transferRows int64) {
+	transferRows = rows / 10 / writers * writers
+	return (rows - transferRows) / writers * writers, transferRows
+}
+
+// startLoad starts the writers.
 func (t *trial) startLoad(ctx context.Context, s store) *load {
 	l := &load{}
 	// A write is never cut off, which would leave its transaction open on MongoDB for a minute.
 	pacing, cancel := context.WithCancel(ctx)
 	l.cancel = cancel
-	transferRows := t.data.rows / 10 / writers * writers
-	updateRows := (t.data.rows - transferRows) / writers * writers
+	updateRows, transferRows := divide(t.data.rows)
 	for w := range int64(writers) {
 		start := func(share float64, size int, write func(n int) error) {
 			period := time.Duration(float64(time.Second) * writers * float64(size) / share / float64(t.writesPerSecond))

@@ -84,7 +84,7 @@ func command() *cobra.Command {
 	flags.StringVar(&s.dsync, "dsync", "", "the dsync program (default: leave it out)")
 	flags.IntVar(&s.rounds, "rounds", 3, "runs of each tool")
 	flags.Float64Var(&s.scale, "scale", 1, "multiplies the numbers of rows and changes")
-	flags.IntVar(&s.tables, "tables", figures["peak"].data.tables, "how many tables, for tables and peak")
+	flags.IntVar(&s.tables, "tables", figures["peak"].data.tables, "how many tables, for tables, peak and peak-large")
 	flags.IntVar(&s.writesPerSecond, "writes", 80_000, "writes a second, for lag and application")
 	flags.DurationVar(&s.duration, "duration", 30*time.Second, "how long to write in each direction for lag, and in each stretch for application")
 	flags.DurationVar(&s.limit, "limit", 10*time.Minute, "the longest that one run may take, beside --duration")

@@ -55,12 +55,18 @@ func throughThePeak(ctx context.Context, t *trial, m *tidemark, source rowStore,
 	return lagThroughSwitches(ctx, t, m, rows, documents)
 }
 
-// tableOf draws the table for an update. Hot keys are in the first, and the one of rank n gets about 1/n as many of the others.
-func (d dataset) tableOf(key int64) string {
+// place draws the table for an update. Hot keys are in the first, and the one of rank n gets about 1/n as many of the others.
+// A small table's key is one that belongs to the same writer and the same kind of write.
+func (d dataset) place(key int64) (string, int64) {
 	if key < hotKeys {
-		return tableName(0)
+		return tableName(0), key
 	}
-	return tableName(int(math.Pow(float64(d.tables+1), rand.Float64())) - 1)
+	n := int(math.Pow(float64(d.tables+1), rand.Float64())) - 1
+	updateRows, transferRows := divide(d.rowsOf(n))
+	if firstTransfer, _ := divide(d.rows); key >= firstTransfer {
+		return tableName(n), updateRows + (key-firstTransfer)%transferRows
+	}
+	return tableName(n), key % updateRows
 }
 
 // spreadRows is a rowStore whose updates go to all tables, and wait for the disk.
@@ -92,7 +98,8 @@ func (s spreadRows) add(ctx context.Context, batch *pgx.Batch, keys []int64, amo
 	}
 	statements := map[statement][]int64{}
 	for i, key := range keys {
-		in := statement{table: s.data.tableOf(key), amount: amounts[i%len(amounts)]}
+		table, key := s.data.place(key)
+		in := statement{table: table, amount: amounts[i%len(amounts)]}
 		for slices.Contains(statements[in], key) {
 			in.round++
 		}
@@ -126,8 +133,9 @@ func (s spreadDocuments) add(ctx context.Context, keys []int64, amounts ...int64
 	db := s.app.Database()
 	writes := make([]mongo.ClientBulkWrite, len(keys))
 	for i, key := range keys {
+		table, key := s.data.place(key)
 		model := mongo.NewClientUpdateOneModel().SetFilter(bson.D{{Key: "_id", Value: key}}).SetUpdate(increment(amounts[i%len(amounts)]))
-		writes[i] = mongo.ClientBulkWrite{Database: db.Name(), Collection: s.data.tableOf(key), Model: model}
+		writes[i] = mongo.ClientBulkWrite{Database: db.Name(), Collection: table, Model: model}
 	}
 	return inTransaction(ctx, db.Client(), func(ctx context.Context) error {
 		done, err := db.Client().BulkWrite(ctx, writes, options.ClientBulkWrite().SetOrdered(false))

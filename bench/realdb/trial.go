@@ -36,6 +36,9 @@ func (r *rig) play(ctx context.Context, f figure, report func(result)) error {
 		data.tables = r.tables
 	}
 	data.rows, data.indexes = max(r.scaled(data.rows), f.leastRows), schemas[r.schema]
+	if data.smallRows > 0 {
+		data.smallRows = max(r.scaled(data.smallRows), trafficRows)
+	}
 	data.embedded, data.largeHot = data.lines && r.embed, r.largeHot
 	if err := data.create(ctx, r); err != nil {
 		return fmt.Errorf("make the data: %w", err)
