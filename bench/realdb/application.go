@@ -16,10 +16,16 @@ const (
 	updatePeriod = 4 * time.Millisecond
 )
 
-// delay is how long the application waits for one update.
+// delay is how long the application waits for one request.
 type delay struct {
 	P50Seconds float64 `json:"p50_seconds"`
 	P99Seconds float64 `json:"p99_seconds"`
+}
+
+// delayOf empties a histogram.
+func delayOf(delays *latency.Histogram) *delay {
+	counts := delays.Drain()
+	return &delay{P50Seconds: latency.Quantile(counts, 0.5).Seconds(), P99Seconds: latency.Quantile(counts, 0.99).Seconds()}
 }
 
 // aroundFinish times the application's updates on the target, with the way back running and then after finish.
@@ -61,8 +67,8 @@ func (t *trial) timeUpdates(ctx context.Context, m *tidemark, setting string, ta
 		if err := updates.Wait(); err != nil {
 			return err
 		}
-		res, counts := elapsed(load.written.Load()-before), delays.Drain()
-		res.Delay = &delay{P50Seconds: latency.Quantile(counts, 0.5).Seconds(), P99Seconds: latency.Quantile(counts, 0.99).Seconds()}
+		res := elapsed(load.written.Load() - before)
+		res.Delay = delayOf(&delays)
 		t.report(res)
 	}
 	return nil

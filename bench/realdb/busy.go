@@ -12,12 +12,11 @@ const rowsPerWrite = 800
 // copyingUnderWrites is copying while the application updates the table, in small steps.
 func copyingUnderWrites(ctx context.Context, t *trial, m tool) error {
 	const stepKeys = 4
-	pacing, cancel := context.WithCancel(ctx)
-	l, began := &load{cancel: cancel}, time.Now()
+	l, began := t.newLoad(ctx), time.Now()
 	period := time.Second * writers * stepKeys * rowsPerWrite / time.Duration(t.data.rows)
 	for w := range int64(writers) {
 		l.running.Go(func() {
-			l.keepPace(pacing, began.Add(period*time.Duration(w)/writers), period, stepKeys, func(n int) error {
+			l.keepPace(l.pacing, began.Add(period*time.Duration(w)/writers), period, stepKeys, func(n int) error {
 				return rowStore{t}.bump(ctx, keysOf(w, n, hotShare, t.data.rows))
 			})
 		})

@@ -152,7 +152,8 @@ func (m *tidemark) catchUp(ctx context.Context) error {
 // timeReads writes a few keys at a time, so that a hot parent changes in every batch.
 func (t *trial) timeReads(ctx context.Context, m *tidemark, setting string, source rowStore) (err error) {
 	const size = 4
-	var l load
+	l, before := t.newLoad(ctx), t.written.Load()
+	defer l.cancel()
 	var delays latency.Histogram
 	pacing, cancel := context.WithTimeout(ctx, t.duration)
 	defer cancel()
@@ -168,8 +169,8 @@ func (t *trial) timeReads(ctx context.Context, m *tidemark, setting string, sour
 		delays.Record(time.Since(sent))
 	}
 	l.running.Wait()
-	res, counts := elapsed(l.written.Load()), delays.Drain()
-	res.Delay = &delay{P50Seconds: latency.Quantile(counts, 0.5).Seconds(), P99Seconds: latency.Quantile(counts, 0.99).Seconds()}
+	res := elapsed(l.written.Load() - before)
+	res.Delay = delayOf(&delays)
 	t.report(res)
 	return err
 }

@@ -27,7 +27,7 @@ func TestEveryFigureRunsAtATinySize(t *testing.T) {
 				tables += largeTables
 			}
 			command := exec.CommandContext(t.Context(), "go", "run", ".", name, "--json", "--tidemark", clitest.Binary, "--limits",
-				"--rounds", "1", "--scale", "0.001", "--tables", strconv.Itoa(tables), "--writes", "2000", "--duration", "500ms")
+				"--rounds", "1", "--scale", "0.001", "--tables", strconv.Itoa(tables), "--writes", "2000", "--reads", "50", "--duration", "500ms")
 			var text bytes.Buffer
 			command.Stderr = &text
 			output, err := command.Output()

@@ -30,20 +30,12 @@ type lag struct {
 
 // lagBothWays writes at a steady rate to the source, and after a cutover to the target. Both switches are made under that load.
 func lagBothWays(ctx context.Context, t *trial, m *tidemark, source rowStore, target documentStore) error {
-	return lagThroughSwitches(ctx, t, m, source, target)
-}
-
-// lagThroughSwitches is given the source and then the target.
-func lagThroughSwitches(ctx context.Context, t *trial, m *tidemark, stores ...store) error {
+	stores := []store{source, target}
 	for i, verb := range []string{"cutover", "rollback"} {
-		elapsed, load := t.stopwatch("before "+verb, m.label(), m.pids), t.startLoad(ctx, stores[i])
-		lags, err := t.probe(ctx, stores[i], stores[1-i], t.data.rows+int64(i)*maxProbes)
-		res := elapsed(load.written.Load())
-		res.Lag, lags.Failed = lags, load.failed.Load()
+		load := t.startLoad(ctx, stores[i])
+		res, err := t.timeLag(ctx, m, "before "+verb, load, stores[i], stores[1-i], t.data.rows+int64(i)*maxProbes)
 		if err == nil {
-			var pause time.Duration
-			pause, err = m.flip(ctx, verb)
-			lags.PauseSeconds = pause.Seconds()
+			err = m.flipAfter(ctx, verb, res.Lag)
 		}
 		load.stop()
 		if t.report(res); err != nil {
@@ -51,6 +43,22 @@ func lagThroughSwitches(ctx context.Context, t *trial, m *tidemark, stores ...st
 		}
 	}
 	return nil
+}
+
+// timeLag gives a stage's writes and lag, even if it fails.
+func (t *trial) timeLag(ctx context.Context, m *tidemark, stage string, load *load, live, standby store, firstKey int64) (result, error) {
+	elapsed, before := t.stopwatch(stage, m.label(), m.pids), t.written.Load()
+	lags, err := t.probe(ctx, live, standby, firstKey)
+	res := elapsed(t.written.Load() - before)
+	res.Lag, lags.Failed = lags, load.failed.Load()
+	return res, err
+}
+
+// flipAfter switches, and adds the pause to the figures of the stage before.
+func (m *tidemark) flipAfter(ctx context.Context, verb string, stage *lag) error {
+	pause, err := m.flip(ctx, verb)
+	stage.PauseSeconds = pause.Seconds()
+	return err
 }
 
 // probe measures the lag for the run's duration.

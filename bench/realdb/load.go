@@ -22,10 +22,18 @@ const (
 
 // load is inserts, updates and transfers at a steady rate.
 type load struct {
-	// written counts the writes that were acknowledged, and failed the others.
-	written, failed atomic.Int64
-	cancel          context.CancelFunc
-	running         sync.WaitGroup
+	// written is the trial's count of acknowledged writes, and failed this load's of the others.
+	written *atomic.Int64
+	failed  atomic.Int64
+	// pacing ends with stop. A write is never cut off, which would leave its transaction open on MongoDB for a minute.
+	pacing  context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+}
+
+func (t *trial) newLoad(ctx context.Context) *load {
+	pacing, cancel := context.WithCancel(ctx)
+	return &load{written: &t.written, pacing: pacing, cancel: cancel}
 }
 
 // divide gives transfers the last tenth of a table's rows to themselves, so that they meet no conflict.
@@ -36,15 +44,12 @@ func divide(rows int64) (updateRows, transferRows int64) {
 
 // startLoad starts the writers.
 func (t *trial) startLoad(ctx context.Context, s store) *load {
-	l := &load{}
-	// A write is never cut off, which would leave its transaction open on MongoDB for a minute.
-	pacing, cancel := context.WithCancel(ctx)
-	l.cancel = cancel
+	l := t.newLoad(ctx)
 	updateRows, transferRows := divide(t.data.rows)
 	for w := range int64(writers) {
 		start := func(share float64, size int, write func(n int) error) {
 			period := time.Duration(float64(time.Second) * writers * float64(size) / share / float64(t.writesPerSecond))
-			l.running.Go(func() { l.keepPace(pacing, time.Now().Add(period*time.Duration(w)/writers), period, size, write) })
+			l.running.Go(func() { l.keepPace(l.pacing, time.Now().Add(period*time.Duration(w)/writers), period, size, write) })
 		}
 		start(insertShare, batchKeys, func(n int) error { return s.insert(ctx, t.newKeys(n)) })
 		start(updateShare, updateKeys, func(n int) error { return s.bump(ctx, keysOf(w, n, hotShare/updateShare, updateRows)) })

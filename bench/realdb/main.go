@@ -16,6 +16,7 @@ import (
 	"os/signal"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -23,16 +24,16 @@ import (
 )
 
 type settings struct {
-	tidemarks, upFlags, fileLines []string
-	dsync, schema                 string
-	postgresURL, mongoURL         string
-	cacheMiB                      int
-	rounds, shards, tables        int
-	scale                         float64
-	swapEvery, largeHot           int64
-	writesPerSecond               int
-	duration, limit               time.Duration
-	embed, limits, json, running  bool
+	tidemarks, upFlags, fileLines   []string
+	dsync, schema                   string
+	postgresURL, mongoURL           string
+	cacheMiB                        int
+	rounds, shards, tables          int
+	scale                           float64
+	swapEvery, largeHot             int64
+	writesPerSecond, readsPerSecond int
+	duration, limit                 time.Duration
+	embed, limits, json, running    bool
 }
 
 func main() {
@@ -51,8 +52,8 @@ func command() *cobra.Command {
 		Short: "Measure migrations from PostgreSQL to MongoDB. Figures: " + strings.Join(names, ", "),
 		Args:  cobra.MatchAll(cobra.MinimumNArgs(1), cobra.OnlyValidArgs), ValidArgs: names,
 		RunE: func(c *cobra.Command, args []string) error {
-			if s.rounds < 1 || s.tables < 1 || s.scale <= 0 || s.writesPerSecond < 1 || s.duration <= 0 {
-				return errors.New("--rounds, --tables, --scale, --writes and --duration must be positive")
+			if s.rounds < 1 || s.tables < 1 || s.scale <= 0 || s.writesPerSecond < 1 || s.readsPerSecond < 1 || s.duration <= 0 {
+				return errors.New("--rounds, --tables, --scale, --writes, --reads and --duration must be positive")
 			}
 			if _, known := schemas[s.schema]; !known {
 				return fmt.Errorf("there is no schema %q", s.schema)
@@ -86,6 +87,7 @@ func command() *cobra.Command {
 	flags.Float64Var(&s.scale, "scale", 1, "multiplies the numbers of rows and changes")
 	flags.IntVar(&s.tables, "tables", figures["peak"].data.tables, "how many tables, for tables, peak and peak-large")
 	flags.IntVar(&s.writesPerSecond, "writes", 80_000, "writes a second, for lag and application")
+	flags.IntVar(&s.readsPerSecond, "reads", 500, "single reads a second, with a fifth as many single updates, for peak and peak-large")
 	flags.DurationVar(&s.duration, "duration", 30*time.Second, "how long to write in each direction for lag, and in each stretch for application")
 	flags.DurationVar(&s.limit, "limit", 10*time.Minute, "the longest that one run may take, beside --duration")
 	flags.BoolVar(&s.json, "json", false, "print the runs as JSON, and the text on standard error")
@@ -103,19 +105,30 @@ func measure(ctx context.Context, s settings, names []string) (err error) {
 		text = os.Stderr
 	}
 	var results []result
+	var reporting sync.Mutex
+	defer func() {
+		for _, res := range results {
+			if res.Phases != nil {
+				fmt.Fprint(text, phaseTable(res))
+			}
+		}
+		if s.json {
+			err = errors.Join(err, json.NewEncoder(os.Stdout).Encode(results))
+		}
+	}()
 	for _, name := range names {
 		err := r.play(ctx, figures[name], func(res result) {
 			res.Figure = name + " " + res.Figure
-			results = append(results, res)
-			fmt.Fprintln(text, res)
+			reporting.Lock()
+			defer reporting.Unlock()
+			if results = append(results, res); res.Phases == nil {
+				fmt.Fprintln(text, res)
+			}
 		})
 		if err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
 	}
 	fmt.Fprint(text, summary(results))
-	if s.json {
-		return json.NewEncoder(os.Stdout).Encode(results)
-	}
 	return nil
 }

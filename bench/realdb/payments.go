@@ -94,8 +94,8 @@ func (t *trial) timePayments(ctx context.Context, m *tidemark, stage string, pay
 		}
 		return nil
 	})
-	res, counts := elapsed(made.Load()), delays.Drain()
-	res.Delay = &delay{P50Seconds: latency.Quantile(counts, 0.5).Seconds(), P99Seconds: latency.Quantile(counts, 0.99).Seconds()}
+	res := elapsed(made.Load())
+	res.Delay = delayOf(&delays)
 	t.report(res)
 	return err
 }

@@ -3,20 +3,28 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/base/retry"
 )
 
 // hotCommitKeys is how many updates of hot keys share a durable commit. Each must step over the versions before it.
 const hotCommitKeys = 100
+
+// longestControl bounds the control, and the warm-up before it.
+const longestControl = 20 * time.Second
 
 // bumpEachFunction makes a version for each key that it is given, in the caller's transaction.
 const bumpEachFunction = `
@@ -29,30 +37,69 @@ const bumpEachFunction = `
 	END $$`
 
 // throughThePeak keeps a steady load on all tables, with durable commits, from before start until after a rollback.
-func throughThePeak(ctx context.Context, t *trial, m *tidemark, source rowStore, target documentStore) error {
+// The stretch before start is the control, against which production's delays are to be read.
+func throughThePeak(ctx context.Context, t *trial, m *tidemark, source rowStore, target documentStore) (err error) {
 	if _, err := t.app.Exec(ctx, bumpEachFunction); err != nil {
 		return err
 	}
-	rows, documents := spreadRows{source}, spreadDocuments{target}
+	requests, err := pgxpool.New(ctx, withOption(withDatabase(t.postgresURL, t.name, t.appUser()), fmt.Sprint("default_query_exec_mode=exec&pool_max_conns=", 2*requesters)))
+	if err != nil {
+		return err
+	}
+	defer requests.Close()
+	rows, documents, line := spreadRows{source, requests}, spreadDocuments{target}, &timeline{trial: t, tool: m}
+	line.enter(warmUpPhase)
+	defer func() { m.observe = nil; t.report(line.end(err != nil)) }()
+
 	load := t.startLoad(ctx, rows)
-	group, copying := errgroup.WithContext(ctx)
-	group.Go(func() error { return t.timeCopy(copying, m, m.follow) })
-	group.Go(func() error {
-		if err := m.await(copying, func(s status) bool { return s.Phase == "copying" || s.Ready }); err != nil {
+	t.startRequests(ctx, load, rows, &line.reads, &line.updates)
+	defer func() { load.stop() }()
+	for _, next := range []string{controlPhase, startingPhase} {
+		if err := retry.Sleep(ctx, min(t.duration, longestControl)); err != nil {
 			return err
 		}
-		elapsed, before := t.stopwatch("in the copy", m.label(), m.pids), load.written.Load()
-		lags, err := t.probe(copying, rows, documents, t.data.rows+maxProbes/2)
-		res := elapsed(load.written.Load() - before)
-		res.Lag, lags.Failed = lags, load.failed.Load()
+		line.enter(next)
+	}
+	m.observe = line.observe
+	if err := t.copyAtThePeak(ctx, m, load, rows, documents); err != nil {
+		return err
+	}
+	if err := line.switchUnder(ctx, load, cutoverPhase, rows, documents, t.data.rows); err != nil {
+		return err
+	}
+	load.stop()
+	line.enter(wayBackPhase)
+	load = t.startLoad(ctx, documents)
+	t.startRequests(ctx, load, documents, &line.reads, &line.updates)
+	return line.switchUnder(ctx, load, rollbackPhase, documents, rows, t.data.rows+maxProbes)
+}
+
+// copyAtThePeak starts the migration, and returns once it is ready. It probes the lag early in the copy.
+func (t *trial) copyAtThePeak(ctx context.Context, m *tidemark, load *load, rows, documents store) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return t.timeCopy(ctx, m, m.follow) })
+	group.Go(func() error {
+		if err := m.await(ctx, func(s status) bool { return s.Phase == "copying" || s.Ready }); err != nil {
+			return err
+		}
+		res, err := t.timeLag(ctx, m, "in the copy", load, rows, documents, t.data.rows+maxProbes/2)
 		t.report(res)
 		return err
 	})
-	err := group.Wait()
-	if load.stop(); err != nil {
-		return err
+	return group.Wait()
+}
+
+// switchUnder probes the lag in the phase that is under way, and then switches in a phase that is named for the command.
+func (l *timeline) switchUnder(ctx context.Context, load *load, verb string, live, standby store, firstKey int64) error {
+	res, err := l.trial.timeLag(ctx, l.tool, "before "+verb, load, live, standby, firstKey)
+	l.note(func(p *phase) { p.LagSeconds = res.Lag.P99Seconds })
+	if err == nil {
+		l.enter(verb)
+		err = l.tool.flipAfter(ctx, verb, res.Lag)
+		l.note(func(p *phase) { p.PauseSeconds = res.Lag.PauseSeconds })
 	}
-	return lagThroughSwitches(ctx, t, m, rows, documents)
+	l.trial.report(res)
+	return err
 }
 
 // place draws the table for an update. Hot keys are in the first, and the one of rank n gets about 1/n as many of the others.
@@ -70,7 +117,11 @@ func (d dataset) place(key int64) (string, int64) {
 }
 
 // spreadRows is a rowStore whose updates go to all tables, and wait for the disk.
-type spreadRows struct{ rowStore }
+type spreadRows struct {
+	rowStore
+	// requests keeps single requests from waiting for the load's connections.
+	requests *pgxpool.Pool
+}
 
 func (s spreadRows) bump(ctx context.Context, keys []int64) error {
 	slices.Sort(keys)

@@ -33,6 +33,8 @@ type result struct {
 	PeakBytes int64  `json:"peak_bytes,omitempty"`
 	Lag       *lag   `json:"lag,omitempty"`
 	Delay     *delay `json:"delay,omitempty"`
+	// Phases, if there are any, are all that the result has to say.
+	Phases []phase `json:"phases,omitempty"`
 	// LoadAverage is the machine's, over the minute before the run ended.
 	LoadAverage float64 `json:"load_average"`
 }
@@ -42,6 +44,9 @@ type cpu struct {
 	Own      float64 `json:"own"`
 	Postgres float64 `json:"postgres"`
 	Mongo    float64 `json:"mongodb"`
+	// Routers is a part of Mongo, and Bench is the benchmark with its load.
+	Routers float64 `json:"routers"`
+	Bench   float64 `json:"bench"`
 }
 
 func (r result) perRow(c cpu) string {
@@ -83,7 +88,7 @@ func summary(results []result) string {
 	firsts := map[string]result{}
 	for i, r := range results {
 		alike := func(other result) bool { return other.Figure == r.Figure && other.Tool == r.Tool }
-		if slices.IndexFunc(results, alike) < i {
+		if slices.IndexFunc(results, alike) < i || r.Phases != nil {
 			continue
 		}
 		var rates, costs []float64
@@ -117,6 +122,8 @@ func (t *trial) stopwatch(stage, label string, pids func() []int) func(rows int6
 			c.Own, peakBytes = cpuOfAll(pids()), peakOf(pids())
 		}
 		c.Postgres, c.Mongo = cpuOfAll(t.postgresPIDs), cpuOfAll(t.mongoPIDs)
+		c.Routers = cpuOfAll(t.routerPIDs)
+		c.Bench, _ = timesOf(os.Getpid())
 		return c, peakBytes
 	}
 	before, _ := read()
@@ -126,7 +133,7 @@ func (t *trial) stopwatch(stage, label string, pids func() []int) func(rows int6
 		r := result{Figure: stage, Tool: label, Rows: rows, RowBytes: t.data.rowBytes, Seconds: time.Since(began).Seconds()}
 		r.RowsPerSecond = float64(rows) / r.Seconds
 		after, peakBytes := read()
-		r.CPUSeconds, r.PeakBytes = cpu{after.Own - before.Own, after.Postgres - before.Postgres, after.Mongo - before.Mongo}, peakBytes
+		r.CPUSeconds, r.PeakBytes = cpu{after.Own - before.Own, after.Postgres - before.Postgres, after.Mongo - before.Mongo, after.Routers - before.Routers, after.Bench - before.Bench}, peakBytes
 		if t.cacheMiB > 0 {
 			r.ReadBytes = [2]int64{bytesRead(t.postgresPIDs) - postgresRead, bytesRead(t.mongoPIDs) - mongoRead}
 		}

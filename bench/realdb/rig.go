@@ -37,8 +37,8 @@ type rig struct {
 	mongo      *mongo.Client
 	// shardCount is 0 for a replica set.
 	shardCount, trials int
-	// postgresPIDs and mongoPIDs are those of the servers that the rig has started.
-	postgresPIDs, mongoPIDs []int
+	// These are of the servers that the rig has started. mongoPIDs has the routers too.
+	postgresPIDs, mongoPIDs, routerPIDs []int
 	// undo is run backwards by close.
 	undo []func(context.Context) error
 }
@@ -87,6 +87,9 @@ func (r *rig) startMongo(ctx context.Context) error {
 	r.undo = append(r.undo, func(context.Context) error { cluster.Stop(); return nil })
 	for _, p := range cluster.Processes() {
 		r.mongoPIDs = append(r.mongoPIDs, p.PID())
+	}
+	for _, p := range cluster.Routers {
+		r.routerPIDs = append(r.routerPIDs, p.PID())
 	}
 	if err := r.keepShardsCold(ctx, cluster); err != nil {
 		return err

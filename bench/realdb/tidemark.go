@@ -27,7 +27,9 @@ const (
 type tidemark struct {
 	trial        *trial
 	program, dir string
-	cluster      struct {
+	// observe, if set, is given each status that is read.
+	observe func(status)
+	cluster struct {
 		Control, Gateways []string
 		Token             string
 		Nodes             []struct{ PID int }
@@ -36,10 +38,12 @@ type tidemark struct {
 
 // status is what the benchmark reads of `tidemark status --json`.
 type status struct {
-	Phase string
-	Ready bool
-	Drift int64
-	Copy  struct {
+	Phase      string
+	Ready      bool
+	Drift      int64
+	LagSeconds float64 `json:"lag_seconds"`
+	Copy       struct {
+		Limit            string
 		RemainingSeconds float64 `json:"remaining_seconds"`
 	}
 	Blockers, Errors []string
@@ -95,6 +99,9 @@ func (m *tidemark) await(ctx context.Context, done func(status) bool) error {
 		if err == nil {
 			now = status{}
 			err = json.Unmarshal(output, &now)
+		}
+		if err == nil && m.observe != nil {
+			m.observe(now)
 		}
 		if err == nil && done(now) {
 			return nil

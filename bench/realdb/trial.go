@@ -21,8 +21,8 @@ type trial struct {
 	targetURL, appURL string
 	// report is given each result as soon as it is known.
 	report func(result)
-	// inserted counts the rows that the writers have added.
-	inserted atomic.Int64
+	// inserted counts the rows that the writers have added, and written the steady loads' writes.
+	inserted, written atomic.Int64
 	// finished says that the sides were compared before a finish, and have gone apart since.
 	finished bool
 }

@@ -1,0 +1,157 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"text/tabwriter"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/base/latency"
+)
+
+// These phases are the benchmark's. Those between starting and steady are named by the status.
+const (
+	warmUpPhase   = "warm-up"
+	controlPhase  = "control"
+	startingPhase = "starting"
+	steadyPhase   = "steady"
+	cutoverPhase  = "cutover"
+	wayBackPhase  = "way back"
+	rollbackPhase = "rollback"
+)
+
+// phase is one stretch of a migration under load.
+type phase struct {
+	Name    string    `json:"name"`
+	Began   time.Time `json:"began"`
+	Seconds float64   `json:"seconds"`
+	// Unfinished says that the run failed, or ran out of time, in this phase.
+	Unfinished bool  `json:"unfinished,omitempty"`
+	Writes     int64 `json:"writes"`
+	CPUSeconds cpu   `json:"cpu_seconds"`
+	Reads      delay `json:"reads"`
+	Updates    delay `json:"updates"`
+	// LagSeconds is the probes' p99 in a steady phase, and otherwise the most that the status has shown.
+	LagSeconds   float64 `json:"lag_seconds"`
+	PauseSeconds float64 `json:"pause_seconds,omitempty"`
+	// Waits counts the looks at the status by what the copy was waiting for.
+	Waits map[string]int `json:"waits,omitempty"`
+}
+
+// timeline cuts a run into phases.
+type timeline struct {
+	trial          *trial
+	tool           *tidemark
+	reads, updates latency.Histogram
+
+	mu     sync.Mutex
+	phases []phase
+	// elapsed and written are of the last phase's beginning.
+	elapsed func(int64) result
+	written int64
+}
+
+// enter ends the last phase and begins another, unless the run has been there before.
+func (l *timeline) enter(name string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if slices.ContainsFunc(l.phases, func(p phase) bool { return p.Name == name }) {
+		return
+	}
+	l.endPhase()
+	l.phases = append(l.phases, phase{Name: name, Began: time.Now(), Waits: map[string]int{}})
+	l.elapsed = l.trial.stopwatch(name, l.tool.label(), l.tool.pids)
+}
+
+func (l *timeline) endPhase() {
+	if len(l.phases) == 0 {
+		return
+	}
+	p, written := &l.phases[len(l.phases)-1], l.trial.written.Load()
+	res := l.elapsed(written - l.written)
+	p.Seconds, p.Writes, p.CPUSeconds, l.written = res.Seconds, res.Rows, res.CPUSeconds, written
+	p.Reads, p.Updates = *delayOf(&l.reads), *delayOf(&l.updates)
+	fmt.Fprintf(os.Stderr, "%s: %.1f s, %.0f writes/s\n", p.Name, p.Seconds, res.RowsPerSecond)
+}
+
+// note changes the phase that is under way.
+func (l *timeline) note(change func(*phase)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	change(&l.phases[len(l.phases)-1])
+}
+
+// observe follows the status until the migration is first ready.
+func (l *timeline) observe(s status) {
+	var early bool
+	l.note(func(p *phase) {
+		early = !slices.ContainsFunc(l.phases, func(p phase) bool { return p.Name == steadyPhase })
+		if p.Name != steadyPhase {
+			p.LagSeconds = max(p.LagSeconds, s.LagSeconds)
+		}
+		if s.Copy.Limit != "" {
+			p.Waits[s.Copy.Limit]++
+		}
+	})
+	if s.Ready {
+		l.enter(steadyPhase)
+	} else if early && s.Phase != "idle" && s.Phase != "aborted" { // those are from before the start
+		l.enter(s.Phase)
+	}
+}
+
+// end returns the whole run, without its warm-up.
+func (l *timeline) end(failed bool) result {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.endPhase()
+	l.phases[len(l.phases)-1].Unfinished = failed
+	res := result{Figure: "phases", Tool: l.tool.label(), Phases: l.phases[1:]}
+	for _, p := range res.Phases {
+		res.Seconds += p.Seconds
+	}
+	return res
+}
+
+// phaseTable has a line for each phase, with times from the start. Its last line leaves out the steady phase, in which a cutover was not asked for.
+func phaseTable(r result) string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 1, ' ', 0)
+	fmt.Fprintf(table, "%s\tfrom\tto\twrites/s\tlag\tread, update p99 ms\tcores: own pg mongod mongos bench\n", r.Tool)
+	var from, steady float64
+	verdict := "no cutover"
+	for _, p := range r.Phases {
+		if p.Name == controlPhase {
+			from = -p.Seconds
+		}
+		to, c, seconds := from+p.Seconds, p.CPUSeconds, max(p.Seconds, 0.001)
+		fmt.Fprintf(table, "%s\t%.1f\t%.1f\t%.0f\t%.2f\t%.1f %.1f\t%.1f %.1f %.1f %.1f %.1f%s\n", p.Name, from, to, float64(p.Writes)/seconds, p.LagSeconds,
+			1e3*p.Reads.P99Seconds, 1e3*p.Updates.P99Seconds,
+			c.Own/seconds, c.Postgres/seconds, (c.Mongo-c.Routers)/seconds, c.Routers/seconds, c.Bench/seconds, p.remarks())
+		if p.Name == steadyPhase {
+			steady = p.Seconds
+		}
+		if from = to; p.Name == cutoverPhase && !p.Unfinished {
+			verdict = fmt.Sprintf("start to cutover %.1f s", to-steady)
+		}
+	}
+	_ = table.Flush() // a Builder does not fail
+	return text.String() + verdict + "\n"
+}
+
+func (p phase) remarks() (text string) {
+	if p.PauseSeconds > 0 {
+		text += fmt.Sprintf("; pause %.2f s", p.PauseSeconds)
+	}
+	for _, wait := range slices.Sorted(maps.Keys(p.Waits)) {
+		text += fmt.Sprintf("; %s %d", wait, p.Waits[wait])
+	}
+	if p.Unfinished {
+		text += "; unfinished"
+	}
+	return text
+}

@@ -1,0 +1,73 @@
+package main
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/base/latency"
+	"github.com/tidemark/tidemark/internal/base/retry"
+)
+
+const (
+	// requesters is how many single reads can be under way at once, and how many single updates.
+	requesters = 16
+	// readsPerUpdate is how many single reads there are for each single update.
+	readsPerUpdate = 5
+)
+
+// requestStore also serves requests of one row, which stand for what production feels.
+type requestStore interface {
+	store
+	readOne(ctx context.Context, table string, key int64) error
+	bumpOne(ctx context.Context, table string, key int64) error
+}
+
+// startRequests adds single reads and updates to a load, and times those that succeed. They leave the hot keys alone,
+// whose wait is for the load's own locks.
+func (t *trial) startRequests(ctx context.Context, l *load, s requestStore, reads, updates *latency.Histogram) {
+	updateRows, _ := divide(t.data.rows)
+	start := func(period time.Duration, delays *latency.Histogram, request func(context.Context, string, int64) error) {
+		l.running.Go(func() {
+			for due := time.Now().Add(rand.N(period)); ; due = due.Add(period) {
+				late := time.Since(due)
+				if retry.Sleep(l.pacing, -late) != nil || l.pacing.Err() != nil {
+					return
+				}
+				// A request counts the time that it waited behind another, but not a timer's delay.
+				sent := time.Now()
+				table, key := t.data.place(hotKeys + rand.N(updateRows-hotKeys))
+				if request(ctx, table, key) == nil {
+					delays.Record(time.Since(sent) + max(late, 0))
+				}
+				due = due.Add(max(late-mostDebt, 0))
+			}
+		})
+	}
+	period := time.Second * requesters / time.Duration(t.readsPerSecond)
+	for range requesters {
+		start(period, reads, s.readOne)
+		start(period*readsPerUpdate, updates, s.bumpOne)
+	}
+}
+
+func (s spreadRows) readOne(ctx context.Context, table string, key int64) error {
+	_, err := s.requests.Exec(ctx, "SELECT * FROM "+table+" WHERE id = $1", key)
+	return err
+}
+
+func (s spreadRows) bumpOne(ctx context.Context, table string, key int64) error {
+	_, err := s.requests.Exec(ctx, "UPDATE "+table+" SET balance = balance + 1 WHERE id = $1", key)
+	return err
+}
+
+func (s spreadDocuments) readOne(ctx context.Context, table string, key int64) error {
+	return s.app.Database().Collection(table).FindOne(ctx, bson.D{{Key: "_id", Value: key}}).Err()
+}
+
+func (s spreadDocuments) bumpOne(ctx context.Context, table string, key int64) error {
+	_, err := s.app.Database().Collection(table).UpdateByID(ctx, key, increment(1))
+	return err
+}
