@@ -69,6 +69,12 @@ func finishWithAnEarlierRecord(t *testing.T, host string, afterRestore func(*mig
 	if live := m.cli.Status().Live; live != side.Target {
 		t.Errorf("the status has the %s as live", live)
 	}
+	m.awaitHistory("which the record had missed")
+	for _, event := range m.cli.Status().History {
+		if strings.Contains(event.Text, "by which the source is live") {
+			t.Errorf("for a moment the record had the source as live: %s", event.Text)
+		}
+	}
 	clitest.Eventually(t, "the route", func() bool { return m.route(-1).Live == "target" })
 	m.cli.Refused("", "abort")
 	m.cli.Must("finish")

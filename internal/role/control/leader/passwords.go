@@ -77,10 +77,10 @@ func (l *Leader) takeLater(ctx context.Context, p *plan.Plan, file spec.File, re
 			return fmt.Errorf("open the %s of migration %q: %w", role, later.Later.State.Name, err)
 		}
 	}
-	if _, err = l.term.Apply(ctx, *later); err != nil {
+	if _, err = l.Warden.Regain(ctx, *later); err != nil {
 		return err
 	}
-	return l.Warden.InspectRecord(ctx) // The deposit may be from before a switch.
+	return l.Warden.InspectRecord(ctx) // The source's fence may show more.
 }
 
 func (l *Leader) tryLogin(ctx context.Context, config side.Config) error {

@@ -15,6 +15,8 @@ type Regained struct {
 	// Plan is that of Later, with its URLs.
 	Plan *plan.Plan
 	From side.Role
+	// Fences is what that side's fences show beyond Later, which may be from before a switch.
+	Fences FencesAhead
 }
 
 func (e Regained) apply(c *Change) error {
@@ -52,6 +54,7 @@ func (e Regained) apply(c *Change) error {
 	default:
 		c.Stage, c.SourceLeft, c.TargetLeft, c.CopySpent = plan.Running, false, false, false
 		c.halt(plan.Halt{Cause: plan.RecordBehind, Side: c.Live})
+		_ = e.Fences.apply(c) // They may show nothing new.
 		c.Note = note + "; " + c.Note
 	}
 	return nil

@@ -75,6 +75,17 @@ func TestRecordTakesALaterDeposit(t *testing.T) {
 	}
 }
 
+func TestDepositFromBeforeASwitchIsTakenWithTheSideThatIsLive(t *testing.T) {
+	own, later := editionAt("first", 1, 0, plan.Running, "own"), editionAt("next", 1, 0, plan.Running, "own")
+	later.state.Live, later.state.Attempt = side.Source, 0
+	event := regained(own, later)
+	event.Fences = migration.FencesAhead{Attempt: 1, Live: side.Target, Decided: true}
+	change, err := migration.Apply(own.state, event)
+	if err != nil || change.Migration != "next" || change.Live != side.Target || change.Attempt != 1 || change.Halt.Side != side.Target {
+		t.Errorf("the change is %+v, and the error %v", change, err)
+	}
+}
+
 func TestDepositThatTheRecordHasMadeMeanwhileIsNotTakenForALostOne(t *testing.T) {
 	seen := editionAt("first", 1, 0, plan.Running, "own")
 	for _, since := range []edition{editionAt("first", 2, 0, plan.Running, "own"), editionAt("first", 1, 0, plan.Ending, "own"), editionAt("next", 1, 0, plan.Running, "own")} {

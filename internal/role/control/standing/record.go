@@ -32,6 +32,17 @@ func (d *decision) checkRecord() {
 	}
 }
 
+// Beyond returns the switches that one side's fences show and a state lacks. It is empty if there are none.
+func Beyond(state *plan.State, role side.Role, shards []Shard) (none migration.FencesAhead) {
+	switch {
+	case !anyAhead(shards, Recorded(state, role)):
+		return none
+	case role == side.Source:
+		return fencesAhead(shards, nil)
+	}
+	return fencesAhead(nil, shards)
+}
+
 // fencesAhead goes by the latest fence, and within its attempt by the one that is surest of which side is live.
 func fencesAhead(source, target []Shard) (ahead migration.FencesAhead) {
 	surest := 0

@@ -15,7 +15,9 @@ import (
 	"github.com/tidemark/tidemark/internal/core/spec"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
+	"github.com/tidemark/tidemark/internal/role/control/records"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
+	"github.com/tidemark/tidemark/internal/role/control/standing"
 )
 
 // Both databases keep a plan.Deposit of each revision. It is made once the record has that revision, so one that is later than the record
@@ -72,7 +74,7 @@ func (w *Warden) reconcile(ctx context.Context, role side.Role) error {
 	for range mostPasses {
 		if regained, err := w.reconcileOnce(ctx, role); !regained && !errors.Is(err, migration.ErrOvertaken) {
 			return err
-		} else if regained { // The deposit may be from before a switch.
+		} else if regained { // The other side's fences may show more.
 			_, _ = w.inspectRecord(ctx, answers)
 		}
 	}
@@ -95,7 +97,7 @@ func (w *Warden) reconcileOnce(ctx context.Context, role side.Role) (regained bo
 		outcome.missing, outcome.ended, outcome.lacking = !known, known && latest.State.Over(), lacking
 		switch {
 		case known && (latest.Follows(p.Migration) || latest.Order() > own.Order()):
-			after, err := w.term.Apply(ctx, migration.Regained{Seen: own, Later: latest, Plan: latest.PlanAfter(p), From: role})
+			after, err := w.Regain(ctx, migration.Regained{Seen: own, Later: latest, Plan: latest.PlanAfter(p), From: role})
 			regained = err == nil && (editionOf(after.State) != outcome.edition || after.Attempt != state.Attempt)
 			return err
 		case known && latest.Order() == own.Order(), !known && (outcome.behind || state.Over() && state.Live == side.Source):
@@ -108,6 +110,19 @@ func (w *Warden) reconcileOnce(ctx context.Context, role side.Role) (regained bo
 		w.comparisons.of(role).Store(outcome)
 	}
 	return regained, err
+}
+
+// Regain has the record take a deposit together with its side's fences. In two edits, the status and the route
+// would for a moment have the side as live that was so before the last switch.
+func (w *Warden) Regain(ctx context.Context, e migration.Regained) (records.Snapshot, error) {
+	if !e.Later.State.Over() {
+		shards := w.standingsOf(ctx, e.Plan.Config(e.From))
+		if !slices.ContainsFunc(shards, answers) {
+			return w.term.Latest(), fmt.Errorf("read the fence of the %s: %w", e.From, standing.Silence(shards))
+		}
+		e.Fences = standing.Beyond(e.Later.State, e.From, shards)
+	}
+	return w.term.Apply(ctx, e)
 }
 
 // latestOf picks, among a side's deposits, that of the last migration which has followed a plan's, or else the plan's own.
