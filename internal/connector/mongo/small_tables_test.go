@@ -2,6 +2,7 @@ package mongo
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -22,13 +23,17 @@ func smallTablesLieOnOneShardEach(t *testing.T, c *mongotest.Cluster) {
 		tables = append(tables, table)
 	}
 	f, sizes := newFixture(t, c, tables...), make([]side.Size, len(tables))
-	p, _, err := f.side.Arrange(f.ctx, sizes)
+	p, problems, err := f.side.Arrange(f.ctx, sizes)
 	f.require(err == nil && p.Small == nil, "a login that may not use zones has placed %d tables: %v", len(p.Small), err)
+	f.require(len(problems) == 1 && problems[0].Warning && strings.Contains(problems[0].Fix, `"tags"`), "that login is told %+v", problems)
 
-	withAudit(f).config.URL = f.database.AdminURL
+	f.ok(withAudit(f).database.GrantZones(f.ctx))
+	for _, router := range c.Routers {
+		f.okay(router.Run(f.ctx, store.Doc("invalidateUserCache", 1)))
+	}
 	f.ok(f.admin.CreateCollection(f.ctx, "t50"))
-	f.config.Placement, _, err = f.open().Arrange(f.ctx, sizes)
-	f.require(err == nil && len(f.config.Placement.Small) == len(tables)-1, "%d tables are placed: %v", len(f.config.Placement.Small), err)
+	f.config.Placement, problems, err = f.open().Arrange(f.ctx, sizes)
+	f.require(err == nil && len(problems) == 0 && len(f.config.Placement.Small) == len(tables)-1, "%d tables are placed: %v, %+v", len(f.config.Placement.Small), err, problems)
 	f.config.Tables = f.config.Tables[:4]
 	f.side = f.open()
 	f.copying()

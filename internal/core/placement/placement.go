@@ -81,7 +81,7 @@ func Of(t *record.Table, codec *mapping.Codec, p side.Placement, sharded bool) *
 	if shard, moved := p.Moved[t.Name]; moved && placed.ShardKey == nil {
 		placed.shard = shard
 	} else if shard, small := p.Small[t.Name]; small && placed.ShardKey != nil && !placed.Loose {
-		placed.shard = shard
+		placed.shard, placed.turn = shard, placed.turn/p.Shards
 	} else if placed.ShardKey != nil && !placed.Loose && p.Shards > 0 {
 		placed.hashed = strings.Split(placed.ShardKey.Paths(codec)[0], ".")
 	}

@@ -48,14 +48,14 @@ func Gather(p *side.Placement, tables []*record.Table, sizes []side.Size, free f
 	if p.Shards == 0 {
 		return
 	}
-	for _, i := range quietTables(tables, sizes) {
-		t, turn := tables[i], len(p.Small)
-		if sizes[i].Bytes >= SmallBytes || t.Claimed || PinOf(t, *p).ShardKey == nil || !free(t) {
+	for i, t := range tables {
+		turn, quiet := p.Quiet[t.Name]
+		if !quiet || sizes[i].Bytes >= SmallBytes || t.Claimed || PinOf(t, *p).ShardKey == nil || !free(t) {
 			continue
 		}
 		if p.Small == nil {
 			p.Small = map[string]int{}
 		}
-		p.Small[t.Name], p.Quiet[t.Name] = turn%p.Shards, turn/p.Shards
+		p.Small[t.Name] = turn % p.Shards
 	}
 }

@@ -28,7 +28,8 @@ func (s *Shaper) Arrange(ctx context.Context, sizes []side.Size) (side.Placement
 	}
 	p := placement.Arrange(s.Config.Tables, sizes, len(room))
 	problems := append(s.wholeTables(sizes), s.tooLarge(p, sizes, slices.Min(room))...)
-	if err := s.gather(ctx, &p, sizes); err != nil {
+	warnings, err := s.gather(ctx, &p, sizes)
+	if problems = append(problems, warnings...); err != nil {
 		return p, problems, fmt.Errorf("place the small tables: %w", err)
 	}
 	if len(p.Moved) > 0 {

@@ -20,20 +20,33 @@ import (
 
 func (s *Shaper) zonePrefix() string { return "tidemark/" + s.DB.Name() + "/" }
 
-// gather places the small tables, if the login may use zones. A collection that exists stays as it lies.
-func (s *Shaper) gather(ctx context.Context, p *side.Placement, sizes []side.Size) error {
+// zoneNeeds are the rights to make zones, and to find those that are left.
+var zoneNeeds = []store.Need{
+	{Actions: []string{"enableSharding"}},
+	{DB: "config", Collection: "tags", Actions: []string{"find"}},
+	{DB: "config", Collection: "shards", Actions: []string{"find"}},
+}
+
+// gather places the small tables, or warns that the login may not use zones. A collection that exists stays as it lies.
+func (s *Shaper) gather(ctx context.Context, p *side.Placement, sizes []side.Size) ([]side.Problem, error) {
 	if p.Shards == 0 || p.Quiet == nil {
-		return nil
-	}
-	login, err := access.ReadLogin(ctx, s.Admin)
-	if err != nil || !login.Allows("", "", "enableSharding") || !login.Allows("config", "tags", "find") || !login.Allows("config", "shards", "find") {
-		return err
+		return nil, nil
 	}
 	catalog, err := s.Catalog(ctx)
-	if err == nil {
-		placement.Gather(p, s.Config.Tables, sizes, func(t *record.Table) bool { return catalog[t.Collection].Name == "" || isBar(catalog[t.Collection]) })
+	if err != nil {
+		return nil, err
 	}
-	return err
+	placement.Gather(p, s.Config.Tables, sizes, func(t *record.Table) bool { return catalog[t.Collection].Name == "" || isBar(catalog[t.Collection]) })
+	login, err := access.ReadLogin(ctx, s.Admin)
+	if err != nil || p.Small == nil {
+		return nil, err
+	}
+	problems := s.RightsProblems(login, zoneNeeds...)
+	if problems != nil {
+		problems[0].Text = fmt.Sprintf("%d small tables will each span the shards, which makes replay dearer, since %s", len(p.Small), problems[0].Text)
+		problems[0].Warning, p.Small = true, nil
+	}
+	return problems, nil
 }
 
 // createPlaced makes the tables' collections under the given names.
@@ -56,8 +69,16 @@ func (s *Shaper) createPlaced(ctx context.Context, tables []*record.Table, nameO
 		}
 		return nil
 	})
-	if err != nil || len(s.Config.Placement.Small) == 0 {
+	if err != nil {
 		return err
+	}
+	return s.DropZones(ctx)
+}
+
+// DropZones removes the zones of the small tables, including those that a dead process has left.
+func (s *Shaper) DropZones(ctx context.Context) error {
+	if len(s.Config.Placement.Small) == 0 {
+		return nil
 	}
 	// A login that has lost its rights makes collections that span the shards, which only costs speed.
 	if err := store.Ignoring(s.dropZones(ctx), store.CodeUnauthorized); err != nil {
@@ -120,7 +141,6 @@ func (s *Shaper) changeZones(ctx context.Context, command bson.D) error {
 	return call.Limited(ctx, func(ctx context.Context) error { return s.Admin.RunCommand(ctx, command).Err() })
 }
 
-// dropZones removes the database's zones, including those that a dead process has left.
 func (s *Shaper) dropZones(ctx context.Context) error {
 	type zoned struct {
 		Namespace string `bson:"ns"`

@@ -20,6 +20,8 @@ import (
 func (s *Receiver) LaneOf(t *record.Table, key record.Key) int {
 	if s.Config.Placement.OneLane(t, t.Collided()) {
 		return int(xxh3.HashString(t.Name) % store.Lanes)
+	} else if turn, quiet := s.Config.Placement.Quiet[t.Name]; quiet {
+		return turn % store.Lanes
 	}
 	return record.PartOf(t.Slot(key), store.Lanes)
 }

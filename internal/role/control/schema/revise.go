@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -166,7 +167,7 @@ func redefined(p *plan.Plan, r migration.Revision) *plan.Plan {
 	}
 	maps.Copy(tables, r.Define)
 	revised := *p
-	revised.Tables = nil
+	revised.Tables, revised.Placement = nil, p.Placement.Widened(r.Widen)
 	revised.Unsettle(func(o plan.Owned) bool { return o.Table == nil && tables[o.Name] != nil })
 	for _, t := range p.Tables {
 		if tables[t.Name] == nil { // another database's table of that name must not take its place
@@ -317,6 +318,10 @@ func (s catalog) recopy(ctx context.Context, now schedule.Situation, request api
 		}
 		if t != nil && !r.Restart && !slices.Contains(r.Recopy, name) {
 			r.Recopy = append(r.Recopy, name)
+			// No lane's cursor stands for its keys once it is wiped, and a live target is not.
+			if _, quiet := now.Sides.Placement.Quiet[name]; quiet && now.State.Live == side.Source {
+				r.Widen, r.Define[name] = append(r.Widen, name), cmp.Or(r.Define[name], now.Sides.Table(name))
+			}
 		}
 		// A live target that has gone back may lack indexes, and no copy builds them.
 		if r.Restart && now.State.Live == side.Target && now.Sides.Target.As.Indexer != nil && slices.Contains(request.AcceptLoss, string(side.Target)) {

@@ -41,6 +41,13 @@ func (d *Database) GrantWriteBlock(ctx context.Context) error {
 	}}})
 }
 
+// GrantZones lets the Migrator put each small table on one shard.
+func (d *Database) GrantZones(ctx context.Context) error {
+	return run(ctx, d.cluster.Admin, "admin", bson.D{{Key: "grantPrivilegesToRole", Value: "tidemark_" + d.Name}, {Key: "privileges", Value: bson.A{
+		on(bson.M{"cluster": true}, "enableSharding"), on(bson.M{"db": "config", "collection": "tags"}, "find"),
+	}}})
+}
+
 func (c *Cluster) newSharedDatabase(ctx context.Context) (*Database, error) {
 	name := fmt.Sprint("ledger", c.databases.Add(1))
 	d := &Database{
