@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -318,10 +317,7 @@ func (s catalog) recopy(ctx context.Context, now schedule.Situation, request api
 		}
 		if t != nil && !r.Restart && !slices.Contains(r.Recopy, name) {
 			r.Recopy = append(r.Recopy, name)
-			// No lane's cursor stands for its keys once it is wiped, and a live target is not.
-			if _, quiet := now.Sides.Placement.Quiet[name]; quiet && now.State.Live == side.Source {
-				r.Widen, r.Define[name] = append(r.Widen, name), cmp.Or(r.Define[name], now.Sides.Table(name))
-			}
+			widen(&r, now, name)
 		}
 		// A live target that has gone back may lack indexes, and no copy builds them.
 		if r.Restart && now.State.Live == side.Target && now.Sides.Target.As.Indexer != nil && slices.Contains(request.AcceptLoss, string(side.Target)) {
