@@ -109,9 +109,14 @@ func TestGatewayAsFenceWritesWhileTheConfigServersAreSilent(t *testing.T) {
 	f.finishAndServe()
 	put := f.op(record.Put, 1, account(1, 0, "x"))
 	f.ok(f.cluster.HoldCaches(f.ctx))
-	for range 40 { // The driver picks a router at random, and each needs the config servers for its own first write.
-		f.ok(f.execute(put).Err)
+	// Each router needs the config servers for its own first write, and the driver passes over one whose first answer was slow.
+	for _, router := range f.cluster.Routers {
+		through := *f
+		through.config.URL = f.database.URLThrough(mongotest.Migrator, router)
+		through.side = through.open()
+		f.ok(through.execute(put).Err)
 	}
+	f.ok(f.execute(put).Err)
 	f.ok(f.cluster.Config.Members[0].Pause())
 	for began := time.Now(); time.Since(began) < serve.ReadingStale+serve.ReadingOverdue; {
 		f.ok(f.execute(put).Err)
