@@ -211,8 +211,11 @@ func (f *fixture) deletesWithoutConfigServers(idle *mongo.Database) error {
 	// The router lets this user through at once, as it does the idle connection once it has given up on the config servers.
 	known := f.addUser(f.database.Name, "known", "readWrite")[0]
 	f.wantBlockedTo("rolled back", known)
-	f.cluster.Config.Members[0].Kill()
+	// A router that sees the config server die forgets its shards, and then fails before the block can refuse. A silence takes it 10 s to notice.
+	config := f.cluster.Config.Members[0]
+	f.ok(config.Pause())
 	_, refusal := known.Collection("accounts").DeleteOne(f.ctx, store.Doc("_id", 1))
+	config.Kill()
 	_, err := idle.Collection("accounts").DeleteOne(f.ctx, store.Doc("_id", 1)) // By then the router may have lost its way to the shard.
 	f.require(err != nil, "without config servers, an idle connection deleted on the closed side")
 	return refusal
