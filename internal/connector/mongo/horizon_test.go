@@ -51,6 +51,7 @@ func TestNoHorizonComesBetweenTheShardsOfATransaction(t *testing.T) {
 	start, db := f.head(), f.entrances()[0]
 	live := f.openStamped(start, start)
 	ctx := f.begin(db)
+	f.okay(db.Collection("other").CountDocuments(ctx, store.Doc())) // The first shard coordinates, and its own commit cannot be delayed. This is the home.
 	f.ok(insertAll(ctx, db, make([]record.Row, rows)))
 	late := f.delayCommit(time.Hour)
 	committed := make(chan struct{})
