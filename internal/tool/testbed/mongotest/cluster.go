@@ -205,7 +205,8 @@ func (c *Cluster) plan(ctx context.Context) ([]*ReplicaSet, error) {
 	}
 	c.Config = config
 	for i := range routers {
-		router, err := c.newProcess(ctx, "mongos", fmt.Sprint("router", i), "--configdb", config.seeds())
+		// A router would pass over a member for a long time after one slow answer, which on one machine is only chance.
+		router, err := c.newProcess(ctx, "mongos", fmt.Sprint("router", i), "--configdb", config.seeds(), "--localThreshold", "10000", "--setParameter", "localThresholdMs=10000")
 		if err != nil {
 			return nil, err
 		}
