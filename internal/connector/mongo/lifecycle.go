@@ -319,6 +319,9 @@ func (s *Side) removeControl(ctx context.Context, live bool) error {
 		if err == nil {
 			err = s.DropClaims(ctx, live)
 		}
+		if err == nil && !live {
+			err = s.dropUnfinishedCounters(ctx)
+		}
 		if err != nil {
 			return err
 		}

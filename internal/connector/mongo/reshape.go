@@ -119,7 +119,7 @@ func (s *Side) Unmigrated(ctx context.Context, known []string) (holding []string
 	names, err := s.DB.ListCollectionNames(ctx, store.Doc("type", store.Doc("$ne", "view")))
 	slices.Sort(names)
 	for _, name := range names {
-		if s.Tables[name] != nil || strings.HasPrefix(name, mapping.ReservedPrefix) || strings.HasPrefix(name, "system.") {
+		if s.Tables[name] != nil || slices.Contains(s.Config.Declared, name) || strings.HasPrefix(name, mapping.ReservedPrefix) || strings.HasPrefix(name, "system.") {
 			continue
 		}
 		if !slices.Contains(known, name) {

@@ -76,7 +76,7 @@ func (p *Plan) Config(role side.Role) side.Config {
 		endpoint, place, movedUsers = p.File.Target, cmp.Or(p.TargetPlace, place), p.movedUsers()
 	}
 	return side.Config{
-		URL: endpoint.URL, AppUsers: endpoint.AppUsers, MovedUsers: movedUsers, Readers: endpoint.Readers, GatewayFence: endpoint.GatewayFence,
+		URL: endpoint.URL, AppUsers: endpoint.AppUsers, MovedUsers: movedUsers, Readers: endpoint.Readers, GatewayFence: endpoint.GatewayFence, Declared: endpoint.Collections,
 		Migration: p.Migration, Tables: p.Tables, Excluded: p.File.ExcludeTables, Accepted: p.File.AcceptLost, PlanRevision: p.sidesRevision(), Placement: p.Placement, Place: place,
 	}
 }

@@ -12,6 +12,8 @@ import (
 // Apply has those of a Batch, and Count the others. It may also have columns that the target lacks. A comparison cannot
 // tell a document that was deleted and made again from one that was updated, and only the first loses their values.
 type Noter interface {
+	Drawer
+
 	// Count takes changes that replay will never bring, in the order of the log. Their tables may be locked, of any shape, or gone.
 	Count(ctx context.Context, changes []Change) error
 	// Uncounted reports whether a table was made while the side stood by, and has a numbered column that no earlier table of its name had.

@@ -62,6 +62,8 @@ type Config struct {
 	// Tables are the migration's tables, mapped. The fence and the log cover
 	// these alone. The side is opened again when they change.
 	Tables []*record.Table
+	// Declared names collections that only the target has. The fence covers them, and nothing else concerns them.
+	Declared []string
 	// Excluded names tables that are not in the migration. Retire leaves them open, though they may still be under its fence.
 	Excluded []string
 	// PlanRevision rises whenever Tables change. A side may refuse for good a lower one

@@ -174,8 +174,9 @@ func (r *reader) endpoint(n *yaml.Node, role string) (e Endpoint) {
 				r.fail(n, "%s.url must be one line that starts with a scheme, such as postgres:// or mongodb://", role)
 			}
 		},
-		"app_users": func(n *yaml.Node) { e.AppUsers = r.list(n, role+".app_users") },
-		"readers":   func(n *yaml.Node) { e.Readers, readers = r.list(n, role+".readers"), n },
+		"app_users":   func(n *yaml.Node) { e.AppUsers = r.list(n, role+".app_users") },
+		"readers":     func(n *yaml.Node) { e.Readers, readers = r.list(n, role+".readers"), n },
+		"collections": func(n *yaml.Node) { e.Collections = r.collections(n, role) },
 		"max_unspooled": func(n *yaml.Node) {
 			// An idle migration moves its cut only every 4 s.
 			e.MaxUnspooled, _ = time.ParseDuration(r.text(n, role+".max_unspooled"))
@@ -194,6 +195,9 @@ func (r *reader) endpoint(n *yaml.Node, role string) (e Endpoint) {
 			}
 		},
 	}, "url")
+	if e.Collections != nil && e.BuiltIn() {
+		r.fail(n, "%s.collections is for MongoDB, since a built-in engine has only the migration's tables; remove it", role)
+	}
 	if e.Readers != nil && e.BuiltIn() {
 		r.fail(readers, "%s.readers cannot be obeyed, since a built-in engine has no users; remove it, and read that side with `tidemark engine dump`", role)
 	}

@@ -43,6 +43,8 @@ type Endpoint struct {
 	AppUsers []string `json:"app_users,omitempty"`
 	// Readers are the database users that may read this side while it is not live.
 	Readers []string `json:"readers,omitempty"`
+	// Collections are the application's on the target alone. No table has them, and a rollback leaves them there.
+	Collections []string `json:"collections,omitempty"`
 	// GatewayFence is `fence: gateway`: only the gateway obeys this side's fence.
 	GatewayFence bool `json:"gateway_fence,omitempty"`
 	// MaxUnspooled has the gateways refuse writes to a live target while the spool's cut is older. That bounds what the target's loss can

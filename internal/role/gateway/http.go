@@ -43,6 +43,7 @@ func (g *gateway) handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST /v1/txn", endpoint(g.serveTxn))
 	mux.Handle("GET "+wire.StreamPath, endpoint(g.serveStream))
+	mux.Handle("POST /v1/numbers", endpoint(g.serveNumbers))
 	mux.Handle("GET /v1/route", endpoint(g.serveRoute))
 	mux.Handle("GET /v1/tables", endpoint(g.listTables))
 	mux.Handle("GET /v1/tables/{name}", endpoint(g.showTable))

@@ -36,6 +36,8 @@ type view struct {
 	aborted []*aborted
 	// left serves those of them that have left this migration. They have its users, so its source can serve them too.
 	left *backend
+	// dispensers has a *numbers.Dispenser for each dispenserKey.
+	dispensers sync.Map
 }
 
 // table returns the table of that name which the view serves, or nil.

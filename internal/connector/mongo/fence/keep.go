@@ -26,7 +26,7 @@ func (s *Keeper) accessBy(st *store.State, look func(context.Context) (*store.Vi
 	opened := st.Step == side.Live && st.Granted
 	return access.Fence{
 		DB: s.DB, Routers: s.Routers, Added: s.Added, Aliases: st.Routers, Config: s.Config, Attempt: uint64(st.Attempt), Opened: opened, Lending: opened && !s.readied(st),
-		Collections: slices.AppendSeq(slices.Concat(st.Collections, shape.ClaimsOf(s.shaper.Claimed()...)), maps.Keys(s.Tables)), Stale: access.Openings{Last: lastClosed(st), Beyond: st.Access},
+		Collections: slices.AppendSeq(slices.Concat(st.Collections, s.Config.Declared, shape.ClaimsOf(s.shaper.Claimed()...)), maps.Keys(s.Tables)), Stale: access.Openings{Last: lastClosed(st), Beyond: st.Access},
 		Recorded: st.Users, Doubt: access.Doubt, OwnSessions: s.Sessions.IDs(),
 		Record: func(ctx context.Context, users []access.User) error {
 			_, err := s.ChangeState(ctx, func(now *store.State) error {

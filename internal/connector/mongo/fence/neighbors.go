@@ -42,8 +42,9 @@ func (s *Keeper) otherCollections(ctx context.Context, st *store.State) ([]strin
 		return nil, err
 	}
 	var others []string
+	fenced := slices.Concat(st.Closed(), s.Config.Declared)
 	for _, c := range listing {
-		if s.Tables[c.Name] == nil && !slices.Contains(st.Closed(), c.Name) && c.Type != "view" && !strings.HasPrefix(c.Name, "system.") && !strings.HasPrefix(c.Name, mapping.ReservedPrefix) {
+		if s.Tables[c.Name] == nil && !slices.Contains(fenced, c.Name) && c.Type != "view" && !strings.HasPrefix(c.Name, "system.") && !strings.HasPrefix(c.Name, mapping.ReservedPrefix) {
 			others = append(others, c.Name)
 		}
 	}

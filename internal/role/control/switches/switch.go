@@ -108,7 +108,7 @@ func (s *Switcher) Switch(ctx context.Context, request api.SwitchRequest) (api.S
 	now, err := s.awaitClearance(ctx, o, &report)
 	if err == nil && !request.DryRun && now.Direction.Standby.As.Noter != nil {
 		var advanced bool
-		if advanced, err = now.Direction.Standby.As.Noter.Advance(ctx); advanced && err == nil { // it may have taken a while
+		if advanced, err = advanceSequences(ctx, now); advanced && err == nil { // it may have taken a while
 			now, err = s.awaitClearance(ctx, o, &report)
 		}
 	}
@@ -133,6 +133,7 @@ func (s *Switcher) Switch(ctx context.Context, request api.SwitchRequest) (api.S
 		s.term.Note(ctx, "check the schema", s.schema.CatchUp(ctx))
 	} else if err == nil {
 		report.Warnings = append(report.Warnings, keepFence(ctx, now.Sides.Target)...)
+		setCounters(ctx, now.Sides, s.term.Latest().State)
 	}
 	return report, err
 }

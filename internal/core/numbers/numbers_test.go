@@ -1,0 +1,216 @@
+package numbers
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+var errDown = errors.New("down")
+
+// sides is one sequence, and the store of its counter.
+type sides struct {
+	mu               sync.Mutex
+	sequence, stored side.Counter
+	sourceDown       bool
+	// lossy has some swaps fail, before or after they are made.
+	lossy bool
+}
+
+func newSides(last, step, end int64) *sides {
+	return &sides{sequence: side.Counter{Sequence: "s", Last: last, Step: step, End: end}}
+}
+
+func (s *sides) LastNumbers(context.Context) ([]side.Counter, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return []side.Counter{s.sequence}, nil
+}
+
+func (s *sides) Draw(_ context.Context, name string, count int64, after *int64) (side.Counter, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.sourceDown {
+		return side.Counter{}, errDown
+	} else if name != s.sequence.Sequence {
+		return side.Counter{}, side.ErrNoSequence
+	}
+	if after != nil && ahead(s.sequence, *after) {
+		s.sequence.Last = *after
+	}
+	run := side.Run{First: s.sequence.Last + s.sequence.Step, Count: int64(min(uint64(count), Left(s.sequence)))}
+	s.sequence.Last += run.Count * s.sequence.Step
+	drawn := s.sequence
+	if run.Count > 0 {
+		drawn.Spare = []side.Run{run}
+	}
+	return drawn, nil
+}
+
+func (s *sides) Counters(_ context.Context, names ...string) ([]side.Counter, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.stored.Revision == 0 || len(names) > 0 && !slices.Contains(names, s.stored.Sequence) {
+		return nil, nil
+	}
+	return []side.Counter{s.stored}, nil
+}
+
+func (s *sides) SwapCounters(_ context.Context, was, now []side.Counter) (bool, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.lossy && rand.N(10) == 0 {
+		return false, errDown
+	} else if was[0].Revision != s.stored.Revision {
+		return false, nil
+	}
+	s.stored = now[0]
+	if s.stored.Revision++; s.lossy && rand.N(10) == 0 {
+		return false, errDown
+	}
+	return true, nil
+}
+
+func (s *sides) keeper(epoch uint64) Keeper {
+	return Keeper{Migration: "m", Epoch: epoch, Source: s, Target: s}
+}
+
+// dispenser refills at once, so that a test knows what is spare.
+func dispenser(t *testing.T, k Keeper) *Dispenser {
+	return &Dispenser{Keeper: k, Go: func(refill func(context.Context)) { refill(t.Context()) }}
+}
+
+func next(t *testing.T, k Keeper, count int64) []int64 {
+	t.Helper()
+	drawn, err := dispenser(t, k).Next(t.Context(), "s", count)
+	if err != nil || int64(len(drawn)) != count {
+		t.Fatalf("got %d numbers of %d: %v", len(drawn), count, err)
+	}
+	return drawn
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestNoNumberIsGivenTwiceThoughDispensersMissSwitchesAndSwapsFail(t *testing.T) {
+	for _, s := range []*sides{newSides(0, 1, math.MaxInt64), newSides(math.MaxInt64, -7, math.MinInt64)} {
+		s.lossy = true
+		var given sync.Map
+		note := func(drawn []int64) {
+			for _, n := range drawn {
+				if _, again := given.LoadOrStore(n, true); again {
+					t.Errorf("%d was given twice", n)
+				}
+			}
+		}
+		var dispensers []*Dispenser
+		for epoch := uint64(1); epoch < 20; epoch += 2 {
+			live, _ := s.Draw(t.Context(), "s", 10, nil)
+			note(Spell(nil, live.Spare, live.Step))
+			dispensers = append(dispensers, dispenser(t, s.keeper(epoch)), dispenser(t, s.keeper(epoch)))
+			var all sync.WaitGroup
+			all.Go(func() { _ = s.keeper(epoch).Set(t.Context()) })
+			if epoch == 19 {
+				all.Go(func() {
+					for s.keeper(epoch).HandOver(t.Context()) != nil {
+					}
+				})
+			}
+			for _, d := range dispensers {
+				all.Go(func() {
+					for served := 0; served < 10; {
+						if drawn, err := d.Next(t.Context(), "s", 1+rand.Int64N(200)); err == nil {
+							note(drawn)
+							served++
+						}
+					}
+				})
+			}
+			all.Wait()
+		}
+		s.lossy = false
+		note(next(t, Keeper{Target: s}, 5000))
+	}
+}
+
+func TestASequenceThatNobodyDrawsFromLosesNoNumber(t *testing.T) {
+	s := newSides(40, 2, 1000)
+	must(t, s.keeper(1).Set(t.Context()))
+	must(t, Keeper{Migration: "m", Epoch: 1, Target: s}.HandOver(t.Context()))
+	if drawn := next(t, Keeper{Target: s}, 2); s.sequence.Last != 40 || !slices.Equal(drawn, []int64{42, 44}) {
+		t.Errorf("the sequence is at %d, and the counter gave %v", s.sequence.Last, drawn)
+	}
+}
+
+func TestFinishWithoutTheSourceLeavesOutACounterFromAnEarlierCutover(t *testing.T) {
+	s := newSides(0, 1, 1000)
+	must(t, s.keeper(1).Set(t.Context()))
+	must(t, Keeper{Migration: "m", Epoch: 3, Target: s}.HandOver(t.Context()))
+	if drawn, err := dispenser(t, Keeper{Target: s}).Next(t.Context(), "s", 1); !errors.Is(err, side.ErrNoSequence) {
+		t.Errorf("got %v, %v", drawn, err)
+	}
+}
+
+func TestACounterOutlastsTheSourceForAtLeastHalfOfWhatItHasGiven(t *testing.T) {
+	s := newSides(0, 1, math.MaxInt64)
+	for range 30 {
+		next(t, s.keeper(1), 10_000)
+	}
+	if skipped := s.sequence.Last - 300_000; skipped > 300_000 {
+		t.Errorf("a rollback would skip %d", skipped)
+	}
+	s.sourceDown = true
+	next(t, s.keeper(1), 150_000)
+	if _, err := dispenser(t, s.keeper(1)).Next(t.Context(), "s", 150_001); !errors.Is(err, errDown) {
+		t.Errorf("past what was reserved: %v", err)
+	}
+}
+
+func TestASourceThatHasGoneBackPassesTheCounter(t *testing.T) {
+	s := newSides(0, 1, math.MaxInt64)
+	next(t, s.keeper(1), leastSpare)
+	s.sequence.Last = 0
+	drawn := next(t, s.keeper(1), 3*leastSpare)
+	if !slices.IsSorted(drawn) || drawn[0] <= leastSpare {
+		t.Errorf("the counter went on from %d", drawn[0])
+	}
+	s.sequence.Last = 0
+	must(t, s.keeper(1).Honour(t.Context(), []side.Counter{s.stored}))
+	if s.sequence.Last < slices.Max(drawn) {
+		t.Errorf("a rollback would go on from %d", s.sequence.Last)
+	}
+}
+
+func TestALaterCutoverFollowsASequenceThatWasRestarted(t *testing.T) {
+	s := newSides(5000, 1, math.MaxInt64)
+	next(t, s.keeper(1), 1)
+	s.sequence.Last = 7
+	if drawn := next(t, s.keeper(3), 1); drawn[0] != 8 {
+		t.Errorf("got %v", drawn)
+	}
+}
+
+func TestASequenceEnds(t *testing.T) {
+	for _, finished := range []bool{false, true} {
+		s := newSides(math.MaxInt64-7, 2, math.MaxInt64)
+		if finished {
+			must(t, s.keeper(1).HandOver(t.Context()))
+		}
+		if drawn := next(t, s.keeper(1), 3); drawn[2] != math.MaxInt64-1 {
+			t.Errorf("got %v", drawn)
+		}
+		if drawn, err := dispenser(t, s.keeper(1)).Next(t.Context(), "s", 1); !errors.Is(err, ErrExhausted) {
+			t.Errorf("got %v, %v", drawn, err)
+		}
+	}
+}

@@ -1,0 +1,46 @@
+package side
+
+import (
+	"context"
+	"errors"
+)
+
+// ErrNoSequence refuses a name under which no numbers can be had.
+var ErrNoSequence = errors.New("no such sequence")
+
+// Run is Count numbers that follow each other by their sequence's step.
+type Run struct{ First, Count int64 }
+
+// Counter stands for a sequence on the target. See package numbers.
+type Counter struct {
+	Sequence string
+	// Last is the furthest number that has been given out or reserved. The next is a Step further, unless that is past End.
+	Last, Step, End int64
+	Cycles          bool
+	// Spare has the reserved numbers that are yet to be given out, and Given counts those that have been, since the cutover that Migration and Epoch name.
+	Spare     []Run
+	Given     int64
+	Migration string
+	Epoch     uint64
+	// FinishedBy, if set, is the latest migration whose finish has left the sequence to this counter.
+	FinishedBy string
+	// Revision is 0 for a counter that is not stored.
+	Revision int64
+}
+
+// Drawer is the part of a Noter that gives its sequences' numbers to others.
+type Drawer interface {
+	// LastNumbers returns a counter for each sequence that the migration's tables may use, at the furthest number that is known to be taken.
+	LastNumbers(ctx context.Context) ([]Counter, error)
+	// Draw takes up to count of a sequence's numbers for good, and returns them as Spare. It takes fewer towards the end, and
+	// none once that is reached. A side that stands by first passes after, if that is set, and the numbers that replay has brought.
+	Draw(ctx context.Context, sequence string, count int64, after *int64) (Counter, error)
+}
+
+// CounterStore is the part of a Schemaless that keeps counters, under any fence and after finish.
+type CounterStore interface {
+	// Counters returns those of some sequences that are stored, or all.
+	Counters(ctx context.Context, sequences ...string) ([]Counter, error)
+	// SwapCounters durably stores each of now whose place still has its entry of was, and reports whether all did.
+	SwapCounters(ctx context.Context, was, now []Counter) (bool, error)
+}

@@ -1,0 +1,161 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"strings"
+
+	"github.com/tidemark/tidemark/internal/base/wire"
+	"github.com/tidemark/tidemark/internal/core/numbers"
+	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// This file gives out the numbers of the source's sequences, whichever side is live.
+
+const mostNumbers, maxNumbersBodyBytes = 10_000, 4 << 10
+
+var errStandsBy = errors.New("the source is not live")
+
+type numbersRequest struct {
+	// Table is the one that the numbers are for, which says where they come from.
+	Table    string `json:"table"`
+	Sequence string `json:"sequence"`
+	Count    int64  `json:"count"`
+}
+
+func (g *gateway) serveNumbers(w http.ResponseWriter, r *http.Request) *wire.Error {
+	body, counted, failure := g.readBody(w, r, maxNumbersBodyBytes)
+	if failure != nil {
+		return failure
+	}
+	defer g.accepted.free(counted)
+	request, decoder := numbersRequest{Count: 1}, json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if decoder.Decode(&request) != nil || !json.Valid(body) || request.Sequence == "" || strings.ContainsRune(request.Sequence, 0) || request.Count < 1 || request.Count > mostNumbers {
+		return wire.Errorf(wire.CodeInvalid, `the body is {"table": NAME, "sequence": NAME, "count": 1 to %d}`, mostNumbers)
+	}
+	v := g.view.Load()
+	if v.plan == nil {
+		return wire.Errorf(wire.CodeUnavailable, "the gateway knows of no migration")
+	} else if v.tables[request.Table] == nil {
+		return unknownTable(request.Table)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), maxWait)
+	defer cancel()
+	drawn, err := v.draw(ctx, request)
+	switch {
+	case errors.Is(err, side.ErrNoSequence) && v.stage != plan.Ending:
+		return wire.Errorf(wire.CodeInvalid, "the migration has no sequence %.128q that Tidemark's user may read and draw from", request.Sequence)
+	case errors.Is(err, numbers.ErrExhausted):
+		return wire.Errorf(wire.CodeOverflow, "the sequence %.128q has fewer than %d numbers left", request.Sequence, request.Count)
+	case err != nil:
+		return wire.Errorf(wire.CodeUnavailable, "no numbers can be had just now: %v", err)
+	}
+	reply(w, map[string][]int64{"numbers": drawn})
+	return nil
+}
+
+func (v *view) draw(ctx context.Context, request numbersRequest) ([]int64, error) {
+	target := v.moved[v.tables[request.Table]]
+	moved := target != nil
+	if !moved {
+		if live := v.live.Load(); live.role == side.Source {
+			if drawn, err := live.drawLive(ctx, request); !errors.Is(err, errStandsBy) || !v.hasBothSides() {
+				return drawn, err
+			}
+		}
+		target = v.sides[side.Target]
+	}
+	return v.dispenser(ctx, target, moved).Next(ctx, request.Sequence, request.Count)
+}
+
+// dispenserKey sets apart the blocks that a view holds.
+type dispenserKey struct {
+	target *backend
+	moved  bool
+	epoch  uint64
+}
+
+// dispenser returns the one for the latest cutover that the gateway has heard of.
+func (v *view) dispenser(ctx context.Context, target *backend, moved bool) *numbers.Dispenser {
+	g, key := target.gateway, dispenserKey{target: target, moved: moved}
+	keeper := numbers.Keeper{Target: counters{target}}
+	if !moved {
+		key.epoch = g.routes.await(ctx, func(routeState) bool { return true }).Attempt
+		keeper.Migration, keeper.Epoch = v.plan.Migration, key.epoch
+		if v.hasBothSides() {
+			keeper.Source = drawer{v.sides[side.Source]}
+		}
+	}
+	// A refill ends with the rollback, after which the source's users need the sequence.
+	background := func(refill func(context.Context)) {
+		life, stop := context.WithCancel(target.life)
+		g.running.Go(func() { defer stop(); refill(life) })
+		g.running.Go(func() { defer stop(); g.routes.await(life, func(s routeState) bool { return s.Attempt != key.epoch }) })
+	}
+	found, _ := v.dispensers.LoadOrStore(key, &numbers.Dispenser{Keeper: keeper, Go: background})
+	return found.(*numbers.Dispenser)
+}
+
+// drawLive takes numbers straight from a source. They count only if it does not stand by once they are drawn, since finish may else have read the sequence before.
+func (b *backend) drawLive(ctx context.Context, request numbersRequest) (drawn []int64, _ error) {
+	for int64(len(drawn)) < request.Count {
+		c, err := drawer{b}.Draw(ctx, request.Sequence, request.Count-int64(len(drawn)), nil)
+		if err != nil {
+			return nil, err
+		} else if len(c.Spare) == 0 {
+			return nil, numbers.ErrExhausted
+		}
+		drawn = numbers.Spell(drawn, c.Spare, c.Step)
+	}
+	if b.migration == "" {
+		return drawn, nil
+	}
+	fence, err := using(ctx, b, func(s side.Side) (side.Fence, error) { return s.Fence(ctx, 0) })
+	if err == nil && fence.Step > side.Live {
+		err = errStandsBy
+	}
+	return drawn, err
+}
+
+// using makes a call on a backend's side, which stays open meanwhile. A built-in engine has no sequences.
+func using[T any](ctx context.Context, b *backend, call func(side.Side) (T, error)) (result T, _ error) {
+	s, err := b.await(ctx)
+	if err != nil {
+		return result, err
+	}
+	b.inUse.RLock()
+	defer b.inUse.RUnlock()
+	if b.closed {
+		return result, side.ErrUnavailable
+	} else if s.As.Noter == nil && s.As.Schemaless == nil {
+		return result, side.ErrNoSequence
+	}
+	return call(s)
+}
+
+// drawer is a source's backend as a side.Drawer.
+type drawer struct{ *backend }
+
+func (d drawer) LastNumbers(ctx context.Context) ([]side.Counter, error) {
+	return using(ctx, d.backend, func(s side.Side) ([]side.Counter, error) { return s.As.Noter.LastNumbers(ctx) })
+}
+
+func (d drawer) Draw(ctx context.Context, sequence string, count int64, after *int64) (side.Counter, error) {
+	return using(ctx, d.backend, func(s side.Side) (side.Counter, error) { return s.As.Noter.Draw(ctx, sequence, count, after) })
+}
+
+// counters is a target's backend as a side.CounterStore.
+type counters struct{ *backend }
+
+func (c counters) Counters(ctx context.Context, sequences ...string) ([]side.Counter, error) {
+	return using(ctx, c.backend, func(s side.Side) ([]side.Counter, error) { return s.As.Schemaless.Counters(ctx, sequences...) })
+}
+
+func (c counters) SwapCounters(ctx context.Context, was, now []side.Counter) (bool, error) {
+	return using(ctx, c.backend, func(s side.Side) (bool, error) { return s.As.Schemaless.SwapCounters(ctx, was, now) })
+}
