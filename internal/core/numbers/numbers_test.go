@@ -102,6 +102,12 @@ func must(t *testing.T, err error) {
 	}
 }
 
+func insist(try func() error) {
+	if errors.Is(try(), errDown) {
+		insist(try)
+	}
+}
+
 func TestNoNumberIsGivenTwiceThoughDispensersMissSwitchesAndSwapsFail(t *testing.T) {
 	for _, s := range []*sides{newSides(0, 1, math.MaxInt64), newSides(math.MaxInt64, -7, math.MinInt64)} {
 		s.lossy = true
@@ -121,18 +127,12 @@ func TestNoNumberIsGivenTwiceThoughDispensersMissSwitchesAndSwapsFail(t *testing
 			var all sync.WaitGroup
 			all.Go(func() { _ = s.keeper(epoch).Set(t.Context()) })
 			if epoch == 19 {
-				all.Go(func() {
-					for s.keeper(epoch).HandOver(t.Context()) != nil {
-					}
-				})
+				all.Go(func() { insist(func() error { return s.keeper(epoch).HandOver(t.Context()) }) })
 			}
 			for _, d := range dispensers {
 				all.Go(func() {
-					for served := 0; served < 10; {
-						if drawn, err := d.Next(t.Context(), "s", 1+rand.Int64N(200)); err == nil {
-							note(drawn)
-							served++
-						}
+					for range 10 {
+						insist(func() error { drawn, err := d.Next(t.Context(), "s", 1+rand.Int64N(200)); note(drawn); return err })
 					}
 				})
 			}

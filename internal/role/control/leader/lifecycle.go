@@ -161,7 +161,7 @@ func (l *Leader) retire(ctx context.Context, state *plan.State) error {
 	}
 	retired := migration.Retired{Migration: state.Migration}
 	err = duty.OnBothSides(func(role side.Role) error {
-		if state.Live == side.Target && (role == side.Source) != state.SourceLeft {
+		if state.Live == side.Target && role == side.Source {
 			if err := l.handOverCounters(ctx, state, p); err != nil {
 				return err
 			}

@@ -14,8 +14,20 @@ func (l *Leader) handOverCounters(ctx context.Context, state *plan.State, p *pla
 	if p.File.Source.BuiltIn() || p.File.Target.BuiltIn() {
 		return nil
 	}
-	keeper := numbers.Keeper{Migration: state.Migration, Epoch: state.Epoch}
 	if !state.SourceLeft {
+		return l.handOver(ctx, state, p, true)
+	}
+	brief, cancel := context.WithTimeout(ctx, briefLook)
+	defer cancel()
+	if l.handOver(brief, state, p, true) == nil {
+		return nil
+	}
+	return l.handOver(ctx, state, p, false)
+}
+
+func (l *Leader) handOver(ctx context.Context, state *plan.State, p *plan.Plan, withSource bool) error {
+	keeper := numbers.Keeper{Migration: state.Migration, Epoch: state.Epoch}
+	if withSource {
 		source, err := l.term.Open(ctx, p.Config(side.Source))
 		if err != nil {
 			return err
