@@ -20,8 +20,8 @@ import (
 const numberedOrders = `CREATE TABLE orders (id bigserial PRIMARY KEY); INSERT INTO orders SELECT FROM generate_series(1, 10);
 	CREATE TABLE quiet (id serial PRIMARY KEY); INSERT INTO quiet DEFAULT VALUES`
 
-func dial(t testing.TB, cluster *clitest.Cluster) *client.Client {
-	c, err := client.Dial(t.Context(), client.Config{Gateways: cluster.Gateways, Token: cluster.Token})
+func dial(t testing.TB, cluster *clitest.Cluster, gateway int) *client.Client {
+	c, err := client.Dial(t.Context(), client.Config{Gateways: cluster.Gateways[gateway:][:1], Token: cluster.Token})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -48,7 +48,7 @@ func TestNoNumberIsGivenTwiceAndADeclaredCollectionBlocksNothing(t *testing.T) {
 	m.cli.Must("start", "-f", m.cli.File(fmt.Sprintf("name: ledger\nsource: {url: %q, app_users: [%s]}\ntarget: {url: %q, app_users: [%s], collections: [sessions, carts]}\n",
 		m.sourceURL, pgtest.App, m.targetURL, mongotest.AppUser)))
 	m.cli.Ready()
-	gateway, given := dial(t, m.cli), map[string]string{"10": "before the start"}
+	gateway, given := dial(t, m.cli, 0), map[string]string{"10": "before the start"}
 	note := func(number any, when string) {
 		if was := given[fmt.Sprint(number)]; was != "" {
 			t.Fatalf("%v was given %s, and again %s", number, was, when)
@@ -112,9 +112,7 @@ func BenchmarkHotSequence(b *testing.B) {
 	cluster.Must("cutover")
 	var callers []*client.Client
 	for i := range 16 {
-		through := *cluster
-		through.Gateways = cluster.Gateways[i%2:][:1]
-		callers = append(callers, dial(b, &through))
+		callers = append(callers, dial(b, cluster, i%2))
 	}
 	drawn := make([][]int64, len(callers))
 	for b.Loop() {
