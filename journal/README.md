@@ -193,6 +193,7 @@ These entries were written of commit `19f48e5a`, before [it was merged](merging-
 - [Towards 1,000 nodes with three replicas and default settings](a-thousand-nodes-by-default.md)
 - [`check` estimates from rows that it has mapped](an-estimate-from-mapped-rows.md)
 - [Claims are complete before the cutover, so no writer asks every shard](claims.md)
+- [Counters that reserve from the sequence](numbers-on-the-target.md)
 - [Compared reads leave the verdict to the lanes](compared-reads.md)
 - [Documents in the shape that their users expect](document-shapes.md)
 - [Embedded rows on a live target](embedded-rows-on-a-live-target.md)

@@ -1,0 +1,34 @@
+# Counters that reserve from the sequence
+
+## The problem
+
+After a cutover nothing replaced a sequence. A collection of counters, which is what an application makes, blocked the rollback, and knew nothing of the numbers that PostgreSQL gave between two cutovers.
+A counter has to hold across a rollback that cannot read it, and the pause has no room for a step that grows with 900 sequences.
+
+## Options
+
+Only the third was built, so the others have no figures.
+
+| Option | For | Against |
+|---|---|---|
+| Copy the sequences in the cutover's pause, and the counters in the rollback's | No gaps | Two more round trips in each pause. A dead target leaves only a guess, and a hot sequence passes the million that a rescue skips in 12 s. A table outside the migration that shares the sequence gets the same numbers |
+| The same, with a bound on record in PostgreSQL | No gaps unless the target dies | The same round trips and the same fault with a shared sequence. It too needs PostgreSQL to raise the bound |
+| **The counter gives only numbers that it has drawn with `nextval`** | The sequence is the bound. No step in any pause, no new state in PostgreSQL, and a shared sequence is safe | A rollback skips the spare numbers. An outage of PostgreSQL is outlasted only by those |
+| Draw each block from PostgreSQL, with no counter until `finish` | The least code | The standby's outage stops the live side's inserts at once |
+
+## Decisions
+
+- **The reserve grows with use.** A fixed one of a million would overflow `lpad(nextval(…)::text, 6, '0')` at the first rollback. One that equals what has been given since the cutover at most doubles the numbers that are used, and lasts half as long as the target has been live.
+- **The cutover reserves nothing.** It only notes where each sequence stands, after the pause, in one bulk write. An application that numbers its rows itself sees no change, and `finish` can do without the source. The price is that a first draw needs PostgreSQL.
+- **It draws, and does not `setval`.** That needs no lock and no ownership, and is right beside other sessions and caches.
+- **A draw writes a message to the log.** `nextval` logs once in 32 calls, so a commit might otherwise wait for no standby.
+- **A counter takes no run that is not past its last number,** and tells the source to pass that first. So a failover to a standby that lagged repeats nothing. The leader does the same before a rollback.
+- **Spare numbers end with their cutover,** since the sequence may be restarted while PostgreSQL is live.
+
+## A declared collection is fenced
+
+Leaving it out of the list of new collections was not enough. It would still count as another application's data, which needs a pass for the write block and can hang a sharded cluster while that is set. Behind the fence it needs neither.
+
+## Speed
+
+`BenchmarkHotSequence` has the rig. The goal was 80,000 numbers a second. Three runs of 3 s on 16 shared cores, with three MongoDB members, gave 1,112,000, 853,000 and 506,000, and no number twice. The machine's other load varied.
