@@ -188,7 +188,7 @@ func (r *Record) Add(ctx context.Context, report api.ForeignReport) (outdated bo
 			return nil
 		}
 		batch, fresh := records.ForeignBatch{Migration: h.Migration}, []plan.ForeignWrite(nil)
-		for _, write := range report.Writes {
+		for _, write := range withoutOwnDrops(state.State, report.Writes) {
 			id, known, err := h.identify(write)
 			if err != nil {
 				return err
@@ -220,6 +220,14 @@ func (r *Record) Add(ctx context.Context, report api.ForeignReport) (outdated bo
 		return nil
 	})
 	return outdated, err
+}
+
+// withoutOwnDrops leaves out the dropping of the copy, which a watch sees if it has yet to hear of an abort.
+func withoutOwnDrops(state *plan.State, writes []plan.ForeignWrite) []plan.ForeignWrite {
+	if !state.Over() {
+		return writes
+	}
+	return slices.DeleteFunc(slices.Clone(writes), func(w plan.ForeignWrite) bool { return w.Op == plan.ForeignTruncate })
 }
 
 // announce adds an event to the history. The record does not depend on it.
