@@ -92,19 +92,16 @@ func (a audit) Scan(ctx context.Context, request side.ScanRequest) (chunk side.C
 	from, to := pagesOf(request.Range)
 	err = a.onServer(ctx, func(conn *pgxpool.Conn) error {
 		end, files, err := Extent(ctx, conn, tables, from)
-		if chunk.Last = files == 0; err != nil || chunk.Last {
+		if chunk = (side.Chunk{Last: files == 0}); err != nil || chunk.Last {
 			return err
 		}
-		pages := int64(yield.Rows(ctx, pageBytes, max(request.MaxBytes/pageBytes, 1)))
-		next := min(from+max(pages/files, 1), to, end)
+		pages := max(request.MaxBytes/pageBytes, 1)
+		next := min(from+max(int64(pages)/files, 1), to, end)
 		chunk.Last, chunk.Rest = next == min(to, end), side.Range{From: pageBound(next), To: request.Range.To}
 		chunk.Omitted = int((next - from) * files * pageBytes)
-		bounds := []any{fmt.Sprintf("(%d,0)", from), fmt.Sprintf("(%d,0)", next)}
+		run := pageRun{from: from, to: next, slice: max(int64(yield.Rows(ctx, pageBytes, pages))/files, 1)}
 		for _, r = range tables {
-			problem, err := auditKeys(ctx, conn, r, bounds)
-			if problem == "" && err == nil {
-				problem, err = auditLinks(ctx, conn, r, tables, bounds)
-			}
+			problem, err := auditRun(ctx, conn, r, tables, run)
 			if problem != "" {
 				chunk = failed(problem)
 			}
@@ -158,16 +155,31 @@ func (a audit) relationsOf(ctx context.Context, root *record.Table) (all []*cata
 	return all, nil
 }
 
-func auditKeys(ctx context.Context, conn *pgxpool.Conn, r *catalog.Relation, bounds []any) (problem string, err error) {
+// pageRun is the pages of one scan, which a statement reads a slice at a time.
+type pageRun struct{ from, to, slice int64 }
+
+// auditRun asks the catalog once for all the slices, since that costs more than a slice does.
+func auditRun(ctx context.Context, conn *pgxpool.Conn, r *catalog.Relation, family []*catalog.Relation, run pageRun) (problem string, _ error) {
 	var rivalled bool
 	if err := conn.QueryRow(ctx, rivalQuery, r.OID).Scan(&rivalled); err != nil {
 		return "", err
 	}
-	wrong, err := wrongTwice(ctx, conn, auditQuery(r, rivalled), bounds)
-	if wrong {
-		problem = damaged(r, "it misses rows that the table has, or holds one key twice")
+	query := auditQuery(r, rivalled)
+	for page := run.from; page < run.to; page += run.slice {
+		if page > run.from {
+			yield.Rest(ctx)
+		}
+		bounds := []any{fmt.Sprintf("(%d,0)", page), fmt.Sprintf("(%d,0)", min(page+run.slice, run.to))}
+		if wrong, err := wrongTwice(ctx, conn, query, bounds); err != nil {
+			return "", err
+		} else if wrong {
+			return damaged(r, "it misses rows that the table has, or holds one key twice"), nil
+		}
+		if problem, err := auditLinks(ctx, conn, r, family, bounds); problem != "" || err != nil {
+			return problem, err
+		}
 	}
-	return problem, err
+	return "", nil
 }
 
 // auditLinks has each row on those pages of a parent's children found as a read of families would find it: from its parent, through the index of its link.
