@@ -19,7 +19,7 @@ import (
 // post-images turned on just before a switch, at about a millisecond each.
 const imagesBeforeSwitch = 32
 
-// Prepare records the migration, makes the collections and closes them to the application.
+// Prepare records the migration, makes the collections and closes them to the application. A small table gets its own from its first wipe.
 func (s *Side) Prepare(ctx context.Context) error {
 	v, err := s.View(ctx)
 	if err != nil {
@@ -45,13 +45,7 @@ func (s *Side) Prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var making errgroup.Group // each shards a collection, which takes a third of a second
-	if len(s.Config.Placement.Small) > 0 {
-		making.SetLimit(1) // the guards tell which shard is which
-	}
-	making.Go(func() error { return s.Guards.Create(ctx) })
-	making.Go(func() error { return s.enrol(ctx, st, s.Config.Tables) })
-	if err := making.Wait(); err != nil {
+	if err := s.furnish(ctx, st); err != nil {
 		return err
 	}
 	if err := s.FitBlock(ctx, st); err != nil {
@@ -62,6 +56,27 @@ func (s *Side) Prepare(ctx context.Context) error {
 		return st.In(s.Config.Migration)
 	})
 	return err
+}
+
+// furnish makes the guards, and the collections that are not left to the copy.
+func (s *Side) furnish(ctx context.Context, st *store.State) error {
+	if len(s.Config.Placement.Small) == 0 && !s.ValidatesEarly() {
+		var making errgroup.Group // each shards a collection, which takes a third of a second
+		making.Go(func() error { return s.Guards.Create(ctx) })
+		making.Go(func() error { return s.enrol(ctx, st, s.Config.Tables) })
+		return making.Wait()
+	}
+	if err := s.Guards.Create(ctx); err != nil {
+		return err
+	}
+	if err := s.ExemptReplayEarly(ctx, st); err != nil {
+		return err
+	}
+	tables, err := s.PutOffSmall(ctx)
+	if err != nil {
+		return err
+	}
+	return s.enrol(ctx, st, tables)
 }
 
 // takeOver stores the state of this migration in place of the one that v shows.
@@ -197,7 +212,7 @@ func (s *Side) ReadyToSeal(ctx context.Context) error {
 
 // Retire ends the migration.
 func (s *Side) Retire(ctx context.Context, live bool) error {
-	if err := errors.Join(s.LiftForgotten(ctx), s.shutOut(ctx)); err != nil {
+	if err := errors.Join(s.LiftForgotten(ctx), s.shutOut(ctx), s.AwaitMaking(ctx)); err != nil {
 		return err
 	}
 	st, err := s.end(ctx, live)

@@ -48,6 +48,7 @@ func TestPlacement(t *testing.T) {
 		"AWipeRefitsACollection":             wipeRefitsACollection,
 		"LargeWholeTablesAreSpreadOrRefused": largeWholeTablesAreSpread,
 		"SmallTablesLieOnOneShardEach":       smallTablesLieOnOneShardEach,
+		"AnAbortClosesTablesNeverMade":       abortClosesSmallTablesThatWereNeverMade,
 		"ABuildThatMeetsADuplicateLocksStep": buildLocksStep,
 		"ABuildNamesATrueDuplicate":          buildNamesADuplicate,
 	} {

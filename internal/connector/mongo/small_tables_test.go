@@ -36,7 +36,14 @@ func smallTablesLieOnOneShardEach(t *testing.T, c *mongotest.Cluster) {
 	f.require(err == nil && len(problems) == 0 && len(f.config.Placement.Small) == len(tables)-1, "%d tables are placed: %v, %+v", len(f.config.Placement.Small), err, problems)
 	f.config.Tables = f.config.Tables[:4]
 	f.side = f.open()
+	f.ok(f.side.Prepare(f.ctx))
+	f.ok(f.side.SetCursors(f.ctx, 0, side.Cursors{{Index: f.side.LaneOf(tables[0], f.put(account(1, 0, "")).Key)}: {Generation: 1}}))
+	f.replay(f.put(account(1, 0, "")))
+	catalog, err := f.side.Catalog(f.ctx)
+	f.require(err == nil && catalog["accounts"].Name == "", "the start or replay has made a small table's collection: %v", err)
 	f.copying()
+	_, err = f.admin.Collection("accounts").InsertOne(f.ctx, store.Doc("_id", int64(-1), "balance", "none"))
+	f.require(err != nil, "a cutover would have to give the collection its validator")
 	config := c.Admin.Database("config")
 	count := func(collection string, filter bson.D) int64 {
 		n, err := config.Collection(collection).CountDocuments(f.ctx, filter)
@@ -63,4 +70,16 @@ func smallTablesLieOnOneShardEach(t *testing.T, c *mongotest.Cluster) {
 	f.moveChunk(1)
 	f.replay(f.puts(manyAccounts(700, 2))...)
 	f.wantRows(manyAccounts(700, 2)...)
+}
+
+func abortClosesSmallTablesThatWereNeverMade(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c, accounts())
+	p, _, err := f.side.Arrange(f.ctx, make([]side.Size, 1))
+	f.ok(err)
+	p.Quiet, p.Small = map[string]int{"accounts": 0}, map[string]int{"accounts": 0}
+	f.config.Placement = p
+	f.side = f.open()
+	f.ok(f.side.Prepare(f.ctx))
+	f.ok(f.side.Retire(f.ctx, false))
+	f.wantPlaceholder("after the abort")
 }

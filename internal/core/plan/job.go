@@ -121,6 +121,8 @@ type Task struct {
 	Low side.Positions `json:"low,omitempty"`
 	// Small says that the table is about one chunk, so that the task mostly waits.
 	Small bool `json:"small,omitempty"`
+	// Held says that no worker may have the task yet, since its table's gate is still to be opened.
+	Held bool `json:"held,omitempty"`
 	// Node, counting from 1, stores most of the range, which had about Bytes when it was cut.
 	Node  int   `json:"node,omitempty"`
 	Bytes int64 `json:"bytes,omitempty"`

@@ -16,9 +16,9 @@ import (
 // BypassAction is the privilege for that.
 const BypassAction = "bypassDocumentValidation"
 
-// keepBypass follows the validators of a side that has been rolled back.
+// keepBypass follows the validators of a standby that has had Tidemark's.
 func (s *Keeper) keepBypass(ctx context.Context, st *store.State) error {
-	if !st.Served || st.Step != side.Standby {
+	if !st.Served && !st.Bypass || st.Step != side.Standby {
 		return nil
 	}
 	catalog, err := s.shaper.Catalog(ctx)

@@ -22,6 +22,14 @@ func (s *Keeper) SetValidators(ctx context.Context, level store.Vigilance, colle
 	return s.shaper.ChangeValidators(ctx, &v.State, level, collections, nil)
 }
 
+// ExemptReplayEarly lets the collections of many tables be made with their validators.
+func (s *Keeper) ExemptReplayEarly(ctx context.Context, st *store.State) (err error) {
+	if s.shaper.ValidatesEarly() {
+		_, err = s.exemptReplay(ctx, st)
+	}
+	return err
+}
+
 // exemptReplay has replay bypass the validators. The source's rows may have a new label or a longer text before the plan hears of it.
 func (s *Keeper) exemptReplay(ctx context.Context, st *store.State) (*store.View, error) {
 	catalog, err := s.shaper.Catalog(ctx)

@@ -85,7 +85,7 @@ func (s *Receiver) setGates(ctx context.Context, tables []*record.Table, to stor
 		Work: func(ctx context.Context) (err error) {
 			writes := s.gateWrites(moved, stored, to)
 			if len(writes) > 0 && to.Step == side.GateWiped {
-				writes = append(writes, s.noteWiping(moved, to.Done))
+				writes = append(writes, s.shaper.NoteWiping(record.Names(moved), to.Done))
 			}
 			if len(writes) > 0 {
 				_, err = s.Control.BulkWrite(ctx, writes)
@@ -113,20 +113,6 @@ func (s *Receiver) gateWrites(tables []*record.Table, stored map[string]store.Ga
 		writes = append(writes, mongo.NewUpdateManyModel().SetFilter(store.Doc("_id", store.Doc("$in", ids))).SetUpdate(store.Doc("$set", to)))
 	}
 	return writes
-}
-
-// noteWiping lists tables for replay to pass over, until their wipe is done. The
-// wipe would otherwise lose every conflict over a hot key, and never end.
-func (s *Receiver) noteWiping(tables []*record.Table, done bool) mongo.WriteModel {
-	var names []string
-	for _, t := range tables {
-		names = append(names, t.Name)
-	}
-	update := store.Doc("$addToSet", store.Doc("tables", store.Doc("$each", names)))
-	if done {
-		update = store.Doc("$pullAll", store.Doc("tables", names))
-	}
-	return mongo.NewUpdateOneModel().SetUpsert(!done).SetFilter(store.Doc("_id", s.WipingID())).SetUpdate(update)
 }
 
 func (s *Receiver) doStep(ctx context.Context, c *store.Collection, step store.Gate) error {

@@ -126,7 +126,7 @@ func (s *Shaper) Shelve(ctx context.Context, st *store.State) error {
 				if err := s.MoveTo(ctx, on, catalog[name]); err != nil {
 					return err
 				}
-			} else if catalog[name].Name != "" || !HadCopy(&v.State, catalog, name) {
+			} else if catalog[name].Name != "" || !HadCopy(&v.State, catalog, name) && !s.neverMade(&v.State, name) {
 				return nil
 			}
 			return s.CreatePlaceholder(ctx, name, PlaceholderText)

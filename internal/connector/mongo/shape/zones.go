@@ -49,8 +49,18 @@ func (s *Shaper) gather(ctx context.Context, p *side.Placement, sizes []side.Siz
 	return problems, nil
 }
 
-// createPlaced makes the tables' collections under the given names.
+// createPlaced makes the tables' collections under the given names. Calls take turns, and the last removes the zones that they share.
 func (s *Shaper) createPlaced(ctx context.Context, tables []*record.Table, nameOf func(*record.Table) string) error {
+	s.makers.Add(1)
+	err := s.making.Acquire(ctx)
+	if s.makers.Add(-1); err != nil {
+		return err
+	}
+	defer s.making.Release()
+	validators, err := s.firstValidators(ctx, tables)
+	if err != nil {
+		return err
+	}
 	zones, err := s.openZones(ctx, tables, nameOf)
 	if err != nil {
 		return fmt.Errorf("make zones for the small tables: %w", err)
@@ -61,6 +71,9 @@ func (s *Shaper) createPlaced(ctx context.Context, tables []*record.Table, nameO
 			// If the range is in somebody else's zone, that decides.
 			err = store.Ignoring(s.setZone(ctx, s.Namespace(nameOf(t)), bound(key, bson.MinKey{}), bound(key, bson.MaxKey{}), zone), store.CodeRangeOverlap)
 		}
+		if err == nil && validators[t] != nil && nameOf(t) == t.Collection {
+			err = s.createValidated(ctx, t.Collection, validators[t])
+		}
 		if err == nil {
 			err = s.createCollection(ctx, nameOf(t), key)
 		}
@@ -69,7 +82,7 @@ func (s *Shaper) createPlaced(ctx context.Context, tables []*record.Table, nameO
 		}
 		return nil
 	})
-	if err != nil {
+	if err != nil || s.makers.Load() > 0 {
 		return err
 	}
 	return s.DropZones(ctx)

@@ -41,7 +41,8 @@ func (r *Runner) gateTime() time.Duration {
 
 // copy wipes and loads a job's tables.
 func (r *Runner) copy(ctx context.Context, now schedule.Situation, job plan.Job, steps *duty.Steps) error {
-	err := r.planTasks(ctx, now, job, func(ctx context.Context) error {
+	first, later := r.openingOrder(now, job)
+	err := r.planTasks(ctx, now, job, later, func(ctx context.Context) error {
 		if job.ID > firstCopy {
 			if err := r.auditKeys(ctx, now, job, steps); err != nil {
 				return err
@@ -56,12 +57,15 @@ func (r *Runner) copy(ctx context.Context, now schedule.Situation, job plan.Job,
 			return err
 		}
 		steps.BeginLong(awaitingWipe, r.gateTime())
-		if err := r.moveGates(ctx, now, job, side.GateWiped, side.GateOpen); err != nil {
+		if err := moveGatesOf(ctx, now, job, first, side.GateWiped, side.GateOpen); err != nil {
 			return err
 		}
 		// Whatever replay applied without leaving markers is then in every chunk.
 		return settle(ctx, now, steps)
 	})
+	if err == nil {
+		err = r.openInBatches(ctx, now, job, later, steps)
+	}
 	if err != nil {
 		return err
 	}
@@ -98,7 +102,7 @@ func (r *Runner) sweep(ctx context.Context, now schedule.Situation, job plan.Job
 			return err
 		}
 	}
-	err := r.planTasks(ctx, now, job, func(ctx context.Context) error {
+	err := r.planTasks(ctx, now, job, nil, func(ctx context.Context) error {
 		if job.Damage != nil {
 			if err := integrity.Mend(ctx, now, job.Damage); err != nil {
 				return err
@@ -181,11 +185,14 @@ func (r *Runner) awaitTasks(ctx context.Context, job plan.Job) error {
 }
 
 func (r *Runner) moveGates(ctx context.Context, now schedule.Situation, job plan.Job, steps ...side.GateStep) error {
+	return moveGatesOf(ctx, now, job, r.term.TablesOf(now, job), steps...)
+}
+
+func moveGatesOf(ctx context.Context, now schedule.Situation, job plan.Job, tables []*record.Table, steps ...side.GateStep) error {
 	loader := now.Direction.Standby.As.Loader
 	if loader == nil {
 		return errors.New("the closed side takes no copy")
 	}
-	tables := r.term.TablesOf(now, job)
 	return duty.EachShard(ctx, now.Direction.Standby, func(ctx context.Context, shard int) error {
 		if !job.HasShard(shard) {
 			return nil
@@ -200,8 +207,8 @@ func (r *Runner) moveGates(ctx context.Context, now schedule.Situation, job plan
 }
 
 // planTasks queues a job's tasks once prepare has made way for them. They are
-// cut meanwhile, since every worker is waiting.
-func (r *Runner) planTasks(ctx context.Context, now schedule.Situation, job plan.Job, prepare func(context.Context) error) error {
+// cut meanwhile, since every worker is waiting. Those of the later tables are held.
+func (r *Runner) planTasks(ctx context.Context, now schedule.Situation, job plan.Job, later []*record.Table, prepare func(context.Context) error) error {
 	if r.term.Board.Planned(job.ID) {
 		return nil
 	}
@@ -220,6 +227,7 @@ func (r *Runner) planTasks(ctx context.Context, now schedule.Situation, job plan
 		cutErr = cut.SetLow(ctx, now.Sides.Source, tasks)
 	}
 	if cutErr == nil {
+		hold(tasks, later)
 		r.term.Board.Plan(job, sizes, tasks)
 		slog.Info("a job's tasks are queued", "job", job.ID, "kind", job.Kind, "tasks", len(tasks))
 	}

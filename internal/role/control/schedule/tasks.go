@@ -75,7 +75,32 @@ func (b *Board) queueOf(t *task) *queue {
 	return &b.queue
 }
 
-func (b *Board) enqueue(t *task) { b.queueOf(t).push(t, false) }
+func (b *Board) enqueue(t *task) {
+	if !t.Held {
+		b.queueOf(t).push(t, false)
+	}
+}
+
+// Admit queues the held tasks of some of a job's tables, with their low watermark.
+func (b *Board) Admit(job uint64, tables []string, low side.Positions) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	named := map[string]bool{}
+	for _, name := range tables {
+		named[name] = true
+	}
+	var held []*task
+	for _, t := range b.progress.Tasks {
+		if t.Held && t.Job == job && named[t.Table] {
+			held = append(held, t)
+		}
+	}
+	slices.SortFunc(held, func(s, t *task) int { return cmp.Compare(s.ID, t.ID) })
+	for _, t := range held {
+		t.Held, t.Low = false, low
+		b.enqueue(t)
+	}
+}
 
 // Done reports whether a job has been planned and has no tasks left.
 func (b *Board) Done(job uint64) bool {
