@@ -35,6 +35,8 @@ type Job struct {
 	// were when the job was queued: see State.Covers.
 	Tables []string `json:"tables,omitempty"`
 	Shards []int    `json:"shards,omitempty"`
+	// Without has, in order, the tables that a Copy has finished ahead of the rest. Its Sweep leaves them out too, since they have their own.
+	Without []string `json:"without,omitempty"`
 	// The job starts once every lane has this generation, and has passed After.
 	Generation uint64         `json:"generation"`
 	After      side.Positions `json:"after,omitempty"`
@@ -85,6 +87,12 @@ func (j Job) Name() string {
 		return fmt.Sprintf("the %s of table %q and %d more", j.Kind, j.Tables[0], len(j.Tables)-1)
 	}
 	return "the " + string(j.Kind)
+}
+
+// leavesOut reports whether a table is among the job's Without.
+func (j Job) leavesOut(table string) bool {
+	_, found := slices.BinarySearch(j.Without, table)
+	return found
 }
 
 // HasShard reports whether the job covers a standby shard.

@@ -175,6 +175,7 @@ func (s *State) spares(table string) bool {
 // Unsettled returns a test of whether a table's two copies are not yet meant to
 // be equal, because it is halted, being edited, or its copy is still to close.
 func (s *State) Unsettled() func(table string) bool {
+	var whole []Job
 	unsettled := map[string]bool{}
 	for name, table := range s.Tables {
 		unsettled[name] = table.Halt != nil
@@ -184,20 +185,22 @@ func (s *State) Unsettled() func(table string) bool {
 			continue
 		}
 		if job.Tables == nil {
-			return func(string) bool { return true }
+			whole = append(whole, job)
 		}
 		for _, name := range job.Tables {
 			unsettled[name] = true
 		}
 	}
-	return func(table string) bool { return unsettled[table] }
+	return func(table string) bool {
+		return unsettled[table] || slices.ContainsFunc(whole, func(j Job) bool { return !j.leavesOut(table) })
+	}
 }
 
 // Covers reports whether a job has a table. A job's tables are pinned when it is
 // queued: one may drop out, but none joins, since it would miss the earlier steps.
 func (s *State) Covers(job Job, table string) bool {
 	t := s.Tables[table]
-	return t.Halt == nil && t.FirstJob <= job.ID && (job.Tables == nil || slices.Contains(job.Tables, table))
+	return t.Halt == nil && t.FirstJob <= job.ID && !job.leavesOut(table) && (job.Tables == nil || slices.Contains(job.Tables, table))
 }
 
 // Steady reports whether the lanes still have a generation's orders, with no switch and no halt.

@@ -65,19 +65,8 @@ func (s *Shaper) createPlaced(ctx context.Context, tables []*record.Table, nameO
 	if err != nil {
 		return fmt.Errorf("make zones for the small tables: %w", err)
 	}
-	err = store.InParallel(ctx, tables, func(ctx context.Context, t *record.Table) (err error) {
-		key := shardKeyFor(s.CollectionOf(t))
-		if zone := zones[t]; zone != "" {
-			// If the range is in somebody else's zone, that decides.
-			err = store.Ignoring(s.setZone(ctx, s.Namespace(nameOf(t)), bound(key, bson.MinKey{}), bound(key, bson.MaxKey{}), zone), store.CodeRangeOverlap)
-		}
-		if err == nil && validators[t] != nil && nameOf(t) == t.Collection {
-			err = s.createValidated(ctx, t.Collection, validators[t])
-		}
-		if err == nil {
-			err = s.createCollection(ctx, nameOf(t), key)
-		}
-		if err != nil {
+	err = store.InParallel(ctx, tables, func(ctx context.Context, t *record.Table) error {
+		if err := s.createInZone(ctx, t, nameOf(t), zones[t], validators[t]); err != nil {
 			return fmt.Errorf("table %q: %w", t.Name, err)
 		}
 		return nil
@@ -86,6 +75,28 @@ func (s *Shaper) createPlaced(ctx context.Context, tables []*record.Table, nameO
 		return err
 	}
 	return s.DropZones(ctx)
+}
+
+// createInZone takes an empty zone or a nil validator for none. It frees the range at once, while the primary shard makes other collections.
+func (s *Shaper) createInZone(ctx context.Context, t *record.Table, name, zone string, validator bson.D) error {
+	key := shardKeyFor(s.CollectionOf(t))
+	from, to := bound(key, bson.MinKey{}), bound(key, bson.MaxKey{})
+	if zone != "" {
+		if err := s.setZone(ctx, s.Namespace(name), from, to, zone); store.HasCode(err, store.CodeRangeOverlap) {
+			zone = "" // The range is in somebody else's zone, which decides.
+		} else if err != nil {
+			return err
+		}
+	}
+	if validator != nil && name == t.Collection {
+		if err := s.createValidated(ctx, name, validator); err != nil {
+			return err
+		}
+	}
+	if err := s.createCollection(ctx, name, key); err != nil || zone == "" {
+		return err
+	}
+	return s.setZone(ctx, s.Namespace(name), from, to, nil)
 }
 
 // DropZones removes the zones of the small tables, including those that a dead process has left.

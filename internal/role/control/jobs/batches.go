@@ -4,13 +4,19 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/base/fanout"
+	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
+	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
+	"github.com/tidemark/tidemark/internal/role/control/schema"
 )
 
 // A sharded target makes a small table's collection more slowly than it takes its rows. So the first copy
@@ -36,23 +42,70 @@ func (r *Runner) openingOrder(now schedule.Situation, job plan.Job) (first, late
 	return first, later
 }
 
-func hold(tasks []plan.Task, tables []*record.Table) {
-	held := map[string]bool{}
+func named(tables []*record.Table) map[string]bool {
+	names := map[string]bool{}
 	for _, t := range tables {
-		held[t.Name] = true
+		names[t.Name] = true
 	}
+	return names
+}
+
+func hold(tasks []plan.Task, tables []*record.Table) {
+	held := named(tables)
 	for i := range tasks {
 		tasks[i].Held = held[tasks[i].Table]
 	}
 }
 
-// openInBatches lets a table's tasks run once it has had the steps that the first tables had. A gate that has moved already stays.
-func (r *Runner) openInBatches(ctx context.Context, now schedule.Situation, job plan.Job, tables []*record.Table, steps *duty.Steps) error {
+// aheadShares are how far through the batches each early sweep reaches. Each starts the lanes again.
+var aheadShares = []float64{0.45, 0.8}
+
+// copyInBatches returns once every one of the tables may be loaded.
+func (r *Runner) copyInBatches(ctx context.Context, now schedule.Situation, job plan.Job, tables []*record.Table, steps *duty.Steps) error {
 	if len(tables) == 0 {
 		return nil
 	}
 	steps.BeginLong(awaitingBatches, r.gateTime())
 	batches := slices.Collect(slices.Chunk(tables, max(leastBatchTables, (len(tables)+mostBatches-1)/mostBatches)))
+	var opened atomic.Bool
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer opened.Store(true)
+		return r.open(ctx, now, job, batches)
+	})
+	group.Go(func() (err error) {
+		for i, from := 0, 0; i < len(aheadShares) && err == nil; i++ {
+			to := int(aheadShares[i] * float64(len(batches)))
+			err, from = r.finishAhead(ctx, now, job, slices.Concat(batches[from:to]...), &opened), to
+		}
+		return err
+	})
+	return group.Wait()
+}
+
+// finishAhead ends the copy of some tables, so that they are swept while the workers wait for others to be made.
+// Once all are opened it does nothing: the workers then have enough to do, and replay would read back for the rest of a long copy.
+func (r *Runner) finishAhead(ctx context.Context, now schedule.Situation, job plan.Job, tables []*record.Table, opened *atomic.Bool) error {
+	tables = slices.DeleteFunc(tables, func(t *record.Table) bool { return len(job.LateEdits[t.Name]) > 0 })
+	names := named(tables)
+	err := retry.Fixed(duty.Tick).Until(ctx, func() (bool, error) { return opened.Load() || r.term.Board.DoneWith(job.ID, names), nil })
+	if err != nil || opened.Load() || len(tables) == 0 {
+		return err
+	}
+	if err := schema.RequireCopyHolds(ctx, now, job); err != nil {
+		return err
+	}
+	if err := moveGatesOf(ctx, now, job, tables, side.GateClosed, side.GateClean); err != nil {
+		return err
+	}
+	if err := r.term.Save(ctx); err != nil {
+		return err
+	}
+	return r.term.Decide(ctx, now, migration.TablesCopied{ID: job.ID, Tables: record.Names(tables)})
+}
+
+// open lets a table's tasks run once it has had the steps that the first tables had. A gate that has moved already stays.
+func (r *Runner) open(ctx context.Context, now schedule.Situation, job plan.Job, batches [][]*record.Table) error {
 	return fanout.Each(ctx, batches, batchesInFlight, func(ctx context.Context, batch []*record.Table) error {
 		if err := moveGatesOf(ctx, now, job, batch, side.GateWiped, side.GateOpen); err != nil {
 			return err
@@ -62,7 +115,7 @@ func (r *Runner) openInBatches(ctx context.Context, now schedule.Situation, job 
 		}
 		low, err := side.Heads(ctx, now.Direction.Live)
 		if err == nil {
-			r.term.Board.Admit(job.ID, record.Names(batch), low)
+			r.term.Board.Admit(job.ID, named(batch), low)
 		}
 		return err
 	})

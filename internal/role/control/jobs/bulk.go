@@ -64,7 +64,7 @@ func (r *Runner) copy(ctx context.Context, now schedule.Situation, job plan.Job,
 		return settle(ctx, now, steps)
 	})
 	if err == nil {
-		err = r.openInBatches(ctx, now, job, later, steps)
+		err = r.copyInBatches(ctx, now, job, later, steps)
 	}
 	if err != nil {
 		return err

@@ -104,7 +104,7 @@ func (e JobDone) apply(c *Change) error {
 	case plan.Edit:
 		c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: job.Tables, Repair: c.Live == side.Source, Only: job.Only})
 	case plan.Copy, plan.Rewatch:
-		c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: job.Tables, AfterCopy: job.Kind == plan.Copy && job.Shards == nil})
+		c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: job.Tables, Without: job.Without, AfterCopy: job.Kind == plan.Copy && job.Shards == nil})
 	}
 	if len(job.LateEdits) > 0 {
 		c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: slices.Sorted(maps.Keys(job.LateEdits)), Repair: c.Live == side.Source})
@@ -113,6 +113,29 @@ func (e JobDone) apply(c *Change) error {
 		c.noteMovesDone(job.ID)
 	}
 	c.noteSwept(job) // another sweep of the table may have ended since its Swept
+	return nil
+}
+
+// TablesCopied takes from a copy of everything some tables that have been through all its steps, and queues their sweep.
+type TablesCopied struct {
+	ID     uint64
+	Tables []string
+}
+
+func (e TablesCopied) apply(c *Change) error {
+	i := slices.IndexFunc(c.Jobs, func(j plan.Job) bool {
+		return j.ID == e.ID && j.Kind == plan.Copy && j.Tables == nil && j.Shards == nil
+	})
+	if i < 0 {
+		return errNoChange
+	}
+	job := &c.Jobs[i]
+	tables := slices.DeleteFunc(slices.Clone(e.Tables), func(name string) bool { return !c.Covers(*job, name) || len(job.LateEdits[name]) > 0 })
+	if len(tables) == 0 {
+		return errNoChange
+	}
+	job.Without = slices.Sorted(slices.Values(slices.Concat(job.Without, tables)))
+	c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: tables, AfterCopy: true})
 	return nil
 }
 
@@ -125,7 +148,9 @@ func (e SweepAsked) apply(c *Change) error {
 		return &api.Refusal{Message: "cannot sweep", Reasons: stops}
 	}
 	// A whole copy is followed by a sweep of its own.
-	if c.StartingOver() || slices.ContainsFunc(c.Jobs, func(j plan.Job) bool { return j.Request == e.Request || j.Kind == plan.Copy && j.Tables == nil }) {
+	if c.StartingOver() || slices.ContainsFunc(c.Jobs, func(j plan.Job) bool {
+		return j.Request == e.Request || j.Kind == plan.Copy && j.Tables == nil && j.Without == nil
+	}) {
 		return errNoChange
 	}
 	c.Jobs = slices.DeleteFunc(c.Jobs, func(j plan.Job) bool { return j.Request != "" })

@@ -137,3 +137,20 @@ func TestACopyThatIsGivenEditsDoesNotEndWithoutThem(t *testing.T) {
 	s.want(s.jobs("a", "b"), "3 sweep a b, 4 sweep a")
 	s.want(s.Jobs[1].Repair, true)
 }
+
+func TestTablesThatAreCopiedAheadAreSweptOnceAndSettled(t *testing.T) {
+	s := copying(t)
+	s.then(migration.Revised{Generation: s.Generation, Revision: migration.Revision{Edits: map[string][]side.Edit{"edited": {{From: "x"}}}}})
+	generation := s.Generation
+	s.then(migration.TablesCopied{ID: 2, Tables: []string{"c", "edited"}}, migration.TablesCopied{ID: 2, Tables: []string{"c", "a"}})
+	s.ignores(migration.TablesCopied{ID: 2, Tables: []string{"a", "edited"}})
+	s.ignores(migration.TablesCopied{ID: 3, Tables: []string{"c"}})
+	s.want(s.jobs("a", "b", "c", "edited"), "2 copy b edited, 3 sweep c, 4 sweep a")
+	s.want(s.Jobs[1].Generation, generation+1) // under which the lanes read it back
+	unsettled := s.Unsettled()
+	s.want([]bool{unsettled("a"), unsettled("b"), unsettled("c"), unsettled("edited")}, []bool{false, true, false, true})
+
+	s.then(migration.SweepAsked{Request: "r"}) // The copy's own sweep no longer has every table.
+	s.then(migration.JobDone{ID: 5}, migration.JobDone{ID: 2, Generation: s.Jobs[0].Generation})
+	s.want(s.jobs("a", "b", "c", "edited"), "3 sweep c, 4 sweep a, 6 sweep b edited, 7 sweep edited")
+}

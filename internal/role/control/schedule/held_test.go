@@ -33,10 +33,10 @@ func TestAHeldTaskWaitsForItsTableUnderAnyLeader(t *testing.T) {
 		wantHeld("under a new leader")
 
 		low := side.Positions{0: side.EndOf(7)}
-		b.Admit(copyJob.ID+1, []string{table}, low)
-		b.Admit(copyJob.ID, []string{"another"}, low)
+		b.Admit(copyJob.ID+1, map[string]bool{table: true}, low)
+		b.Admit(copyJob.ID, map[string]bool{"another": true}, low)
 		wantHeld("when others are admitted")
-		b.Admit(copyJob.ID, []string{table}, low)
+		b.Admit(copyJob.ID, map[string]bool{table: true}, low)
 		if got := b.task("a").Task.Low; got[0] != low[0] {
 			t.Errorf("the task may read from %v, which is before its gate opened", got)
 		}

@@ -82,16 +82,12 @@ func (b *Board) enqueue(t *task) {
 }
 
 // Admit queues the held tasks of some of a job's tables, with their low watermark.
-func (b *Board) Admit(job uint64, tables []string, low side.Positions) {
+func (b *Board) Admit(job uint64, tables map[string]bool, low side.Positions) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	named := map[string]bool{}
-	for _, name := range tables {
-		named[name] = true
-	}
 	var held []*task
 	for _, t := range b.progress.Tasks {
-		if t.Held && t.Job == job && named[t.Table] {
+		if t.Held && t.Job == job && tables[t.Table] {
 			held = append(held, t)
 		}
 	}
@@ -103,11 +99,14 @@ func (b *Board) Admit(job uint64, tables []string, low side.Positions) {
 }
 
 // Done reports whether a job has been planned and has no tasks left.
-func (b *Board) Done(job uint64) bool {
+func (b *Board) Done(job uint64) bool { return b.DoneWith(job, nil) }
+
+// DoneWith is Done for some of the job's tables, or for all if they are nil.
+func (b *Board) DoneWith(job uint64, tables map[string]bool) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, t := range b.progress.Tasks {
-		if t.Job == job {
+		if t.Job == job && (tables == nil || tables[t.Table]) {
 			return false
 		}
 	}
