@@ -2,6 +2,7 @@ package leader
 
 import (
 	"context"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/plan"
@@ -58,10 +59,18 @@ func oneStep(name string, do func(context.Context) error) routine {
 	return routine{name, func(ctx context.Context, _ *duty.Steps) error { return do(ctx) }}
 }
 
+// tablePatience is what each table adds to the time that a start or an end may take. A sharded MongoDB needs up to a third of it.
+const tablePatience = 500 * time.Millisecond
+
 // afterTransactions makes a routine of work that needs each table to itself for a moment.
-func afterTransactions(name string, do func(context.Context) error) routine {
+func (l *Leader) afterTransactions(name string, do func(context.Context) error) routine {
 	return routine{name, func(ctx context.Context, steps *duty.Steps) error {
-		steps.Begin("it takes a moment for each table, and waits for the databases' open transactions, prepared ones too; if one is old, commit or end it, and it goes on by itself")
+		p, err := l.term.Plan(ctx)
+		if err != nil {
+			return err
+		}
+		steps.BeginLong("it takes a moment for each table, and waits for the databases' open transactions, prepared ones too; if one is old, commit or end it, and it goes on by itself",
+			retry.Patience+time.Duration(len(p.Tables))*tablePatience)
 		return do(ctx)
 	}}
 }
@@ -88,9 +97,9 @@ func (l *Leader) workOf(state *plan.State) map[work]routine {
 	wanted := map[work]routine{}
 	switch {
 	case state.Stage == plan.Starting:
-		wanted[key] = afterTransactions("the start", l.prepare)
+		wanted[key] = l.afterTransactions("the start", l.prepare)
 	case state.Stage == plan.Ending:
-		wanted[key] = afterTransactions("the cleaning up", func(ctx context.Context) error { return l.retire(ctx, state) })
+		wanted[key] = l.afterTransactions("the cleaning up", func(ctx context.Context) error { return l.retire(ctx, state) })
 	case state.Stage == plan.Ended:
 		wanted[key] = routine{"what follows the end", func(ctx context.Context, steps *duty.Steps) error {
 			if state.StandbyLeft() {
