@@ -45,7 +45,7 @@ func (s *Shaper) createValidated(ctx context.Context, name string, validator bso
 }
 
 // PutOffSmall leaves the small tables' collections to their first wipe, and returns the other tables.
-// Until then replay passes over them, since a write would make a collection that is not sharded.
+// Until then replay passes over them, since a transaction fails on a collection that is not there.
 func (s *Shaper) PutOffSmall(ctx context.Context) ([]*record.Table, error) {
 	var small []string
 	others := slices.DeleteFunc(slices.Clone(s.Config.Tables), func(t *record.Table) bool {
