@@ -223,6 +223,7 @@ These entries were written of commit `19f48e5a`, before [it was merged](merging-
 - [A sweep that trailed the copy was built and taken out](the-sweep-trails-the-copy.md)
 - [The way back makes no round trip for each table](the-way-back-over-many-tables-first-design.md)
 - [The rollback's flags, tried under faults: no lost write, and one command that gave up](the-way-back-tried-by-a-stranger.md)
+- [The way to a cutover over 900 tables](the-way-to-a-cutover-over-900-tables.md)
 - [Thousands of tables take time in proportion](thousands-of-tables.md)
 - [A refused row's transaction is looked for in the target's log](torn-transactions.md)
 - [What a slow request waits for, and why the brake lets go on one machine](what-a-slow-request-waits-for.md)

@@ -18,7 +18,7 @@ The lag was 6 s at the copy's start, and about 1 s or less afterwards.
 
 ## Why a collection costs so much
 
-A profile of the servers shows no one hot spot. The database's primary shard coordinates each `shardCollection` through a dozen durable steps, and makes the files of the collection and of its cached chunks, even if another shard is to hold it.
+A profile of the servers shows no one hot spot. The database's primary shard coordinates each `shardCollection` through many durable steps, and makes the files of the collection and of its cached chunks, even if another shard is to hold it.
 That took 70 ms of the primary shard's CPU and 25 of the config server's. A plain `create` took 12. A `collMod` took 22 on every shard and 45 on the config server.
 
 ## The design
