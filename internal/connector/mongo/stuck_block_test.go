@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/connector/mongo/fence"
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -37,4 +39,22 @@ func TestCutoverGoesPastAShardsPrimaryThatFrozeWithinAChangeOfTheBlock(t *testin
 	f.require(!f.blockIsOn(), "every shard has a primary, and the block stays")
 	f.ok(primary.Resume())
 	f.wantBlocked("once the primary has woken", false)
+}
+
+// Its opening could not lift the block before that has ended, and payments would wait.
+func TestCutoverWaitsForABlockThatIsStillBeingSet(t *testing.T) {
+	t.Parallel()
+	f := soleFixture(t, mongotest.Options{Shards: 1, FailPoints: true}).copying().copied()
+	f.ok(f.side.ReadyToSeal(f.ctx))
+	f.setBlockByHand(false)
+	f.okay(f.cluster.Sets[0].Members[0].Run(f.ctx, store.Doc("configureFailPoint", "failCommand", "mode", store.Doc("times", 2),
+		"data", store.Doc("failCommands", []string{"_shardsvrSetUserWriteBlockMode"}, "failInternalCommands", true, "blockConnection", true, "blockTimeMS", 2500))))
+	go func() { _ = f.side.Admin.RunCommand(f.ctx, store.Doc(fence.BlockCommand, 1, "global", true)).Err() }() // The config servers go on without its sender.
+	f.ok(retry.Until(f.ctx, func() (bool, error) {
+		r, err := f.side.ReadBlock(f.ctx)
+		return r.Begun, err
+	}))
+	f.ok(f.side.ReadyToSeal(f.ctx))
+	f.require(f.blockIsOn(), "a cutover could begin before the command had ended")
+	f.moveFence(side.Sealed, side.Live)
 }

@@ -158,10 +158,26 @@ func (s *Keeper) ReadyToLift(ctx context.Context, st *store.State) (err error) {
 	if err := s.refuseNewNeighbors(ctx, st); err != nil {
 		return err
 	}
-	if st, err = s.noteNeighbors(ctx, st); err != nil || WantsBlock(st) {
+	if st, err = s.noteNeighbors(ctx, st); err != nil {
 		return err
+	} else if WantsBlock(st) {
+		return s.awaitShards(ctx, st)
 	}
 	return s.Unblock(ctx, st)
+}
+
+// awaitShards waits out a command that the shards are still carrying out, since an opening could not lift the block before its end.
+func (s *Keeper) awaitShards(ctx context.Context, st *store.State) error {
+	if !s.Sharded() || !st.Block.Ours() {
+		return nil
+	}
+	return retry.Until(ctx, func() (bool, error) {
+		r, err := s.ReadBlock(ctx)
+		if err == nil && r.Begun && !r.On {
+			return false, errors.New("MongoDB's shards are still changing the write block; see that each of them answers, and try again")
+		}
+		return true, store.Ignoring(err, store.CodeUnauthorized)
+	})
 }
 
 // ReadyToBlock comes before a rollback. A block that stands cannot be left to the pause, so one that is missing is set now.
