@@ -455,6 +455,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [The gateway ran a serializable database's triggers at READ COMMITTED](the-gateway-lowered-the-isolation.md)
 - [The gateway's commits were less durable than the application's](the-gateways-commits-were-less-durable.md)
 - [The history kept a foreign write's key](the-history-kept-a-foreign-writes-key.md)
+- [Tests that leaned on what MongoDB happens to choose](tests-that-leaned-on-mongodbs-choices.md)
 - [The suite starved its own tests](the-suite-starved-its-own-tests.md)
 - [The validator took values that no row can hold](the-validator-took-values-of-no-row.md)
 - [The way back made a round trip for each table](the-way-back-over-many-tables.md)

@@ -30,6 +30,7 @@ The end of one stop no longer gives back the rights that a later one has taken.
 
 In that run the gateways took no write of the later wave for 8.6 s: the dead leader's stop of 3 s, the second try, and its reopening. That is over the promised 5 s, and the keeper comes too late to shorten it.
 With one shard made to take 2.5 s over each step of the command, the block outlasted the opening by 103 s without the fix. With it, that took 21 and 10 s, during which the gateways were stopped again and again.
-A cutover still begins while such a command is unfinished, and its payments then waited for 31 s. It should be refused until the command has ended.
+A cutover used to begin while such a command was unfinished, and its payments then waited for 31 s. Now it waits for the command before its pause, and is refused if that takes over 15 s.
+A refusal at once would also have hit a healthy cutover that follows a rollback closely.
 
-**Tests.** `TestBlockThatOutlastsItsRollbackIsEndedAndLifted`. Without the fix its keeper waited for four minutes, and left the command unfinished.
+**Tests.** `TestBlockThatOutlastsItsRollbackIsEndedAndLifted`. Without the fix its keeper waited for four minutes, and left the command unfinished. `TestCutoverWaitsForABlockThatIsStillBeingSet` has the cutover.
