@@ -4,6 +4,7 @@
 //	machine sink ADDRESS             takes messages, until it is stopped
 //	machine send ADDRESS...          sends messages to all those sinks in turn, as a copy does
 //	machine disk DIRECTORY           appends and syncs, as a shard's log does
+//	machine sample DIRECTORY         prints a line each second of what the machine has done, for use beside a migration
 package main
 
 import (
@@ -51,22 +52,24 @@ func main() {
 }
 
 func run(ctx context.Context) (err error) {
-	period := flag.Duration("for", 10*time.Second, "how long to send or write")
+	period := flag.Duration("for", 10*time.Second, "how long to send, write or sample")
 	bytes := flag.Int("bytes", 256<<10, "the size of a message or a write")
 	inFlight := flag.Int("in-flight", 16, "how many messages await their answer at once")
 	flag.Parse()
 	var result figures
 	switch verb := flag.Arg(0); {
 	case flag.NArg() < 2 || *bytes < 1 || *inFlight < 1:
-		return errors.New("usage: machine [flags] sink ADDRESS | send ADDRESS... | disk DIRECTORY, with sizes of 1 or more")
+		return errors.New("usage: machine [flags] sink ADDRESS | send ADDRESS... | disk DIRECTORY | sample DIRECTORY, with sizes of 1 or more")
 	case verb == "sink":
 		return sink(ctx, flag.Arg(1))
+	case verb == "sample":
+		return sample(os.Stdout, flag.Arg(1), *period)
 	case verb == "send":
 		result, err = send(ctx, flag.Args()[1:], *bytes, *inFlight, *period)
 	case verb == "disk":
 		result, err = disk(flag.Arg(1), *bytes, *period)
 	default:
-		return fmt.Errorf("%q is not sink, send or disk", verb)
+		return fmt.Errorf("%q is not sink, send, disk or sample", verb)
 	}
 	if err != nil {
 		return err
