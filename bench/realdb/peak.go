@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"time"
 
@@ -23,8 +24,12 @@ import (
 // hotCommitKeys is how many updates of hot keys share a durable commit. Each must step over the versions before it.
 const hotCommitKeys = 100
 
-// longestControl bounds the control, and the warm-up before it.
-const longestControl = 20 * time.Second
+const (
+	// longestControl bounds the control, and the warm-up before it.
+	longestControl = 20 * time.Second
+	// switchTries is how often a switch is asked for. One that is refused or given up counts in its phase's time.
+	switchTries = 5
+)
 
 // bumpEachFunction makes a version for each key that it is given, in the caller's transaction.
 const bumpEachFunction = `
@@ -95,7 +100,13 @@ func (l *timeline) switchUnder(ctx context.Context, load *load, verb string, liv
 	l.note(func(p *phase) { p.LagSeconds = res.Lag.P99Seconds })
 	if err == nil {
 		l.enter(verb)
-		err = l.tool.flipAfter(ctx, verb, res.Lag)
+		for range switchTries {
+			if err = l.tool.flipAfter(ctx, verb, res.Lag); err == nil || ctx.Err() != nil {
+				break
+			}
+			fmt.Fprintln(os.Stderr, err)
+			l.note(func(p *phase) { p.Refusals++ })
+		}
 		l.note(func(p *phase) { p.PauseSeconds = res.Lag.PauseSeconds })
 	}
 	l.trial.report(res)

@@ -38,6 +38,7 @@ type phase struct {
 	// LagSeconds is the probes' p99 in a steady phase, and otherwise the most that the status has shown.
 	LagSeconds   float64 `json:"lag_seconds"`
 	PauseSeconds float64 `json:"pause_seconds,omitempty"`
+	Refusals     int     `json:"refusals,omitempty"`
 	// Waits counts the looks at the status by what the copy was waiting for.
 	Waits map[string]int `json:"waits,omitempty"`
 }
@@ -146,6 +147,9 @@ func phaseTable(r result) string {
 func (p phase) remarks() (text string) {
 	if p.PauseSeconds > 0 {
 		text += fmt.Sprintf("; pause %.2f s", p.PauseSeconds)
+	}
+	if p.Refusals > 0 {
+		text += fmt.Sprintf("; refused %d times", p.Refusals)
 	}
 	for _, wait := range slices.Sorted(maps.Keys(p.Waits)) {
 		text += fmt.Sprintf("; %s %d", wait, p.Waits[wait])
