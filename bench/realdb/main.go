@@ -16,7 +16,6 @@ import (
 	"os/signal"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
@@ -105,7 +104,6 @@ func measure(ctx context.Context, s settings, names []string) (err error) {
 		text = os.Stderr
 	}
 	var results []result
-	var reporting sync.Mutex
 	defer func() {
 		for _, res := range results {
 			if res.Phases != nil {
@@ -119,8 +117,6 @@ func measure(ctx context.Context, s settings, names []string) (err error) {
 	for _, name := range names {
 		err := r.play(ctx, figures[name], func(res result) {
 			res.Figure = name + " " + res.Figure
-			reporting.Lock()
-			defer reporting.Unlock()
 			if results = append(results, res); res.Phases == nil {
 				fmt.Fprintln(text, res)
 			}

@@ -16,7 +16,6 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 )
@@ -66,7 +65,7 @@ func throughThePeak(ctx context.Context, t *trial, m *tidemark, source rowStore,
 		line.enter(next)
 	}
 	m.observe = line.observe
-	if err := t.copyAtThePeak(ctx, m, load, rows, documents); err != nil {
+	if err := t.timeCopy(ctx, m, m.follow); err != nil {
 		return err
 	}
 	if err := line.switchUnder(ctx, load, cutoverPhase, rows, documents, t.data.rows); err != nil {
@@ -79,25 +78,10 @@ func throughThePeak(ctx context.Context, t *trial, m *tidemark, source rowStore,
 	return line.switchUnder(ctx, load, rollbackPhase, documents, rows, t.data.rows+maxProbes)
 }
 
-// copyAtThePeak starts the migration, and returns once it is ready. It probes the lag early in the copy.
-func (t *trial) copyAtThePeak(ctx context.Context, m *tidemark, load *load, rows, documents store) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return t.timeCopy(ctx, m, m.follow) })
-	group.Go(func() error {
-		if err := m.await(ctx, func(s status) bool { return s.Phase == "copying" || s.Ready }); err != nil {
-			return err
-		}
-		res, err := t.timeLag(ctx, m, "in the copy", load, rows, documents, t.data.rows+maxProbes/2)
-		t.report(res)
-		return err
-	})
-	return group.Wait()
-}
-
 // switchUnder probes the lag in the phase that is under way, and then switches in a phase that is named for the command.
 func (l *timeline) switchUnder(ctx context.Context, load *load, verb string, live, standby store, firstKey int64) error {
 	res, err := l.trial.timeLag(ctx, l.tool, "before "+verb, load, live, standby, firstKey)
-	l.note(func(p *phase) { p.LagSeconds = res.Lag.P99Seconds })
+	l.current().LagSeconds = res.Lag.P99Seconds
 	if err == nil {
 		l.enter(verb)
 		for range switchTries {
@@ -105,9 +89,9 @@ func (l *timeline) switchUnder(ctx context.Context, load *load, verb string, liv
 				break
 			}
 			fmt.Fprintln(os.Stderr, err)
-			l.note(func(p *phase) { p.Refusals++ })
+			l.current().Refusals++
 		}
-		l.note(func(p *phase) { p.PauseSeconds = res.Lag.PauseSeconds })
+		l.current().PauseSeconds = res.Lag.PauseSeconds
 	}
 	l.trial.report(res)
 	return err

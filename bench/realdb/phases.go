@@ -6,7 +6,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync"
 	"text/tabwriter"
 	"time"
 
@@ -36,6 +35,7 @@ type phase struct {
 	Reads      delay `json:"reads"`
 	Updates    delay `json:"updates"`
 	// LagSeconds is the probes' p99 in a steady phase, and otherwise the most that the status has shown.
+	// A probe's row may not be visible until its table has been copied.
 	LagSeconds   float64 `json:"lag_seconds"`
 	PauseSeconds float64 `json:"pause_seconds,omitempty"`
 	Refusals     int     `json:"refusals,omitempty"`
@@ -49,7 +49,6 @@ type timeline struct {
 	tool           *tidemark
 	reads, updates latency.Histogram
 
-	mu     sync.Mutex
 	phases []phase
 	// elapsed and written are of the last phase's beginning.
 	elapsed func(int64) result
@@ -58,9 +57,7 @@ type timeline struct {
 
 // enter ends the last phase and begins another, unless the run has been there before.
 func (l *timeline) enter(name string) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if slices.ContainsFunc(l.phases, func(p phase) bool { return p.Name == name }) {
+	if l.has(name) {
 		return
 	}
 	l.endPhase()
@@ -72,45 +69,37 @@ func (l *timeline) endPhase() {
 	if len(l.phases) == 0 {
 		return
 	}
-	p, written := &l.phases[len(l.phases)-1], l.trial.written.Load()
+	p, written := l.current(), l.trial.written.Load()
 	res := l.elapsed(written - l.written)
 	p.Seconds, p.Writes, p.CPUSeconds, l.written = res.Seconds, res.Rows, res.CPUSeconds, written
 	p.Reads, p.Updates = *delayOf(&l.reads), *delayOf(&l.updates)
 	fmt.Fprintf(os.Stderr, "%s: %.1f s, %.0f writes/s\n", p.Name, p.Seconds, res.RowsPerSecond)
 }
 
-// note changes the phase that is under way.
-func (l *timeline) note(change func(*phase)) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	change(&l.phases[len(l.phases)-1])
+// current returns the phase that is under way.
+func (l *timeline) current() *phase { return &l.phases[len(l.phases)-1] }
+
+func (l *timeline) has(name string) bool {
+	return slices.ContainsFunc(l.phases, func(p phase) bool { return p.Name == name })
 }
 
 // observe follows the status until the migration is first ready.
 func (l *timeline) observe(s status) {
-	var early bool
-	l.note(func(p *phase) {
-		early = !slices.ContainsFunc(l.phases, func(p phase) bool { return p.Name == steadyPhase })
-		if p.Name != steadyPhase {
-			p.LagSeconds = max(p.LagSeconds, s.LagSeconds)
-		}
-		if s.Copy.Limit != "" {
-			p.Waits[s.Copy.Limit]++
-		}
-	})
+	l.current().LagSeconds = max(l.current().LagSeconds, s.LagSeconds)
+	if s.Copy.Limit != "" {
+		l.current().Waits[s.Copy.Limit]++
+	}
 	if s.Ready {
 		l.enter(steadyPhase)
-	} else if early && s.Phase != "idle" && s.Phase != "aborted" { // those are from before the start
+	} else if !l.has(steadyPhase) && s.Phase != "idle" && s.Phase != "aborted" { // those are from before the start
 		l.enter(s.Phase)
 	}
 }
 
 // end returns the whole run, without its warm-up.
 func (l *timeline) end(failed bool) result {
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	l.endPhase()
-	l.phases[len(l.phases)-1].Unfinished = failed
+	l.current().Unfinished = failed
 	res := result{Figure: "phases", Tool: l.tool.label(), Phases: l.phases[1:]}
 	for _, p := range res.Phases {
 		res.Seconds += p.Seconds
