@@ -23,7 +23,8 @@ The VM's cores waited for the host's for 545, 7 and 28 s in the release's runs, 
 ## What is worse
 
 - **Wide rows come back at 0.6 times the rate.** Each is logged twice, 32.8 KB against 16.3, since it passes through [the spool](the-spool.md). That is the price of a rollback from a dead target.
-- **The largest process takes 120 MiB more,** and is over the goal of 512 MiB. The cause has not been isolated.
+- **The largest process takes 120 MiB more,** and was over the goal of 512 MiB. The peak came at the sweep's start, when the live heap jumped before the collector's pace had followed, and no free pages were returned.
+  A worker now also has a memory limit that follows its live heap. For 2 M rows on a busy machine that gave 494 and 493 MiB, against 570 in one run without, at the same CPU.
 - **The sweep costs PostgreSQL 2.7 µs more a narrow row.** The copy's share did not change. The cause has not been isolated.
 
 The two backlogs show no difference beyond the noise. The other figures of `bench/realdb`, `peak` among them, were not run.

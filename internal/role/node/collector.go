@@ -17,6 +17,9 @@ const (
 	// within workerHeapBytes and the process within 512 MiB.
 	workerHeapBytes = 400 << 20
 	leastGCPercent  = 40
+	// The pace follows a jump in what is live too late, and returns no free pages. So the runtime also has a limit, of
+	// besideHeapBytes more than the heap may take. The program's own pages make up the rest of the 512 MiB.
+	besideHeapBytes = 72 << 20
 )
 
 // memoryLimitBytes has the roles whose memory does not grow with their data.
@@ -38,8 +41,8 @@ func (p Process) tuneCollector() (ballast []byte) {
 	return make([]byte, ballastBytes)
 }
 
-// fitHeap sets the collector's pace by what is live, now and after each collection.
-// A memory limit would do the same until the live heap neared it, and then collect without end.
+// fitHeap sets the collector's pace and limit by what is live, now and after each collection.
+// A fixed limit would collect without end once the live heap neared it.
 func fitHeap(percent int) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
@@ -47,5 +50,7 @@ func fitHeap(percent int) {
 	if fitting != percent {
 		debug.SetGCPercent(fitting)
 	}
+	heapBytes := max(workerHeapBytes, int64(live[0].Value.Uint64())*(100+leastGCPercent)/100)
+	debug.SetMemoryLimit(min(heapBytes+besideHeapBytes, memoryLimitBytes[Worker]))
 	runtime.AddCleanup(new(*int), fitHeap, fitting)
 }

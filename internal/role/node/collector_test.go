@@ -2,6 +2,7 @@ package node
 
 import (
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"testing"
 	"time"
@@ -23,7 +24,13 @@ func TestWorkerCollectsSoonerAsMoreIsLive(t *testing.T) {
 	}
 	live := make([]byte, 170<<20)
 	await("200 MiB live", func(_, goalBytes uint64) bool { return goalBytes < workerHeapBytes+8<<20 })
+	if limit := debug.SetMemoryLimit(-1); limit >= 512<<20 {
+		t.Errorf("with 200 MiB live, a burst may take the process to %d MiB", limit>>20)
+	}
+	more := make([]byte, 250<<20)
+	await("450 MiB live", func(_, goalBytes uint64) bool { return goalBytes > 550<<20 })
 	runtime.KeepAlive(live)
+	runtime.KeepAlive(more)
 	await("little live", func(percent, _ uint64) bool { return percent == gcPercent })
 	runtime.KeepAlive(ballast)
 }
