@@ -82,7 +82,7 @@ func TestGatewayComputesMixedTypesAndKeepsNotNullAfterFinish(t *testing.T) {
 	m.expectReply("takes no null", gatewayOp("put", "bill", 2, ""))
 	m.expectReply(`"ref":"DE-2"`, gatewayOp("put", "bill", 2, `"country": "DE"`))
 	m.expectReply("takes no null", gatewayOp("update", "bill", 2, `"country": null`))
-	m.expectReply("takes no null", gatewayOp("update", "bill", 2, `"ref": null`))
+	m.awaitReply("takes no null", gatewayOp("update", "bill", 2, `"ref": null`)) // once the gateway has heard of the end, which the target shows first
 }
 
 func TestGatewayKeepsTheColumnsLimitsAfterFinishAndInTheNextWave(t *testing.T) {
