@@ -280,7 +280,7 @@ func (s *Side) cleanUp(ctx context.Context, st *store.State) error {
 			return err
 		}
 	}
-	if err := s.DropSpentCopies(ctx, st); err != nil {
+	if err := errors.Join(s.DropZones(ctx), s.DropSpentCopies(ctx, st)); err != nil {
 		return err
 	}
 	if err := s.CompleteAbort(ctx, st); err != nil {

@@ -59,7 +59,10 @@ func smallTablesLieOnOneShardEach(t *testing.T, c *mongotest.Cluster) {
 		uuid := entry.Lookup("uuid")
 		f.require(count("chunks", store.Doc("uuid", uuid)) == 1 && count("chunks", store.Doc("uuid", uuid, "shard", name)) == 1, "%s is not one chunk on %s", table.Name, name)
 	}
-	f.require(count("tags", store.Doc())+count("shards", store.Doc("tags.0", store.Doc("$exists", true))) == 0, "a zone is left")
+	zones := func() int64 {
+		return count("tags", store.Doc()) + count("shards", store.Doc("tags.0", store.Doc("$exists", true)))
+	}
+	f.require(zones() == 0, "a zone is left")
 	before := f.twoPhaseCommits()
 	f.okay(f.side.Load(f.ctx, f.loadOf(manyAccounts(500, 0)...)))
 	f.replay(f.puts(manyAccounts(600, 1))...)
@@ -70,6 +73,13 @@ func smallTablesLieOnOneShardEach(t *testing.T, c *mongotest.Cluster) {
 	f.moveChunk(1)
 	f.replay(f.puts(manyAccounts(700, 2))...)
 	f.wantRows(manyAccounts(700, 2)...)
+
+	// A process that dies as it makes a collection leaves this.
+	admin, zone := c.Admin.Database("admin"), "tidemark/"+f.database.Name+"/"+c.Sets[1].Name
+	f.ok(admin.RunCommand(f.ctx, store.Doc("addShardToZone", c.Sets[1].Name, "zone", zone)).Err())
+	f.ok(admin.RunCommand(f.ctx, store.Doc("updateZoneKeyRange", f.side.Namespace("t9"), "min", store.Doc("_id", bson.MinKey{}), "max", store.Doc("_id", bson.MaxKey{}), "zone", zone)).Err())
+	f.ok(f.side.Retire(f.ctx, false))
+	f.require(zones() == 0, "the abort has left a zone")
 }
 
 func abortClosesSmallTablesThatWereNeverMade(t *testing.T, c *mongotest.Cluster) {
