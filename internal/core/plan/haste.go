@@ -6,8 +6,8 @@ type Haste int32
 // The kinds of Haste.
 const (
 	NobodyWaits Haste = iota
-	// TaskWaits is for a job's loads and second looks.
+	// TaskWaits is for a job's loads and second looks, a repair, and the checks before a switch.
 	TaskWaits
-	// SwitchWaits is for a switch from its first check on, and for a repair.
+	// SwitchWaits is for a switch that is under way.
 	SwitchWaits
 )

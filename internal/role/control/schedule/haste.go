@@ -16,9 +16,9 @@ func (b *Board) haste(report api.Report) plan.Haste {
 		b.replayAwaited = time.Now()
 	}
 	switch {
-	case b.hushes > 0 || b.State.Switch != nil:
+	case b.State.Switch != nil:
 		return plan.SwitchWaits
-	case time.Since(b.replayAwaited) < hasteTime+b.interval():
+	case b.hushes > 0 || time.Since(b.replayAwaited) < hasteTime+b.interval():
 		return plan.TaskWaits
 	}
 	return plan.NobodyWaits

@@ -34,7 +34,7 @@ func TestEveryWorkerHearsWhoWaitsForReplay(t *testing.T) {
 		want(plan.NobodyWaits, "after the repeated sweep has waited")
 
 		resume := b.Hush()
-		want(plan.SwitchWaits, "during a switch's checks")
+		want(plan.TaskWaits, "during a switch's checks")
 		resume()
 		want(plan.NobodyWaits, "after them")
 		follow(func(s *plan.State) { s.Switch = &plan.Switch{} })

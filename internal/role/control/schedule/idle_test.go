@@ -67,3 +67,28 @@ func TestWatchIsAllowedALullDuringACopyUntilSomeoneWaits(t *testing.T) {
 		wantIdle(false, "during a sweep")
 	})
 }
+
+func TestWatchIsAllowedALullUnderHeavyReplayUntilSomeoneWaits(t *testing.T) {
+	story(t, func(t *testing.T, b board) {
+		later := b.Situation
+		later.State, later.Revision = new(*later.State), later.Revision+1
+		later.State.Jobs = nil
+		b.Follow(later)
+		wantIdle := func(want bool, changes int64, when string) {
+			t.Helper()
+			time.Sleep(time.Second)
+			if orders, _ := b.Heartbeat(api.Report{Worker: "a", Migration: "m", Replay: api.Replay{Changes: changes}}); orders.WatchIdle != want || orders.Idle {
+				t.Errorf("%s, the watch may rest: %v, and replay: %v", when, orders.WatchIdle, orders.Idle)
+			}
+		}
+		wantIdle(false, 100, "at first")
+		wantIdle(true, 5000, "under heavy replay")
+		resume := b.Hush()
+		wantIdle(false, 5000, "during a switch's checks")
+		resume()
+		wantIdle(true, 5000, "after them")
+		wantIdle(false, 100, "under light replay")
+		b.Stir()
+		wantIdle(false, 5000, "while a command waits")
+	})
+}
