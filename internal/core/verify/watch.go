@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -132,16 +133,34 @@ func (w *Watch) readBack(ctx context.Context) error {
 		w.mu.Lock()
 		due := slices.Clone(w.unread)
 		w.mu.Unlock()
-		for _, unread := range due {
-			if err := sieve.siftAll(ctx, unread.keys); err != nil {
+		for len(due) > 0 {
+			keys, n := joinByTable(due)
+			if err := sieve.siftAll(ctx, keys); err != nil {
 				return err
 			}
-			w.room.Release(unread.weight())
+			for _, unread := range due[:n] {
+				w.room.Release(unread.weight())
+			}
 			w.mu.Lock()
-			w.unread = slices.Delete(w.unread, 0, 1)
+			w.unread, due = slices.Delete(w.unread, 0, n), due[n:]
 			w.mu.Unlock()
 		}
 	}
+}
+
+// joinByTable returns the keys of the first n batches, each once and table by table. A sifting makes
+// a lookup for each of its tables, so batches are joined until there are enough keys to fill those.
+func joinByTable(due []unreadKeys) (keys []belief, n int) {
+	tables := map[string]bool{}
+	for ; n == 0 || n < len(due) && len(keys) < lookupKeys*len(tables); n++ {
+		for _, b := range due[n].keys {
+			keys, tables[b.table.Name] = append(keys, b), true
+		}
+	}
+	slices.SortFunc(keys, func(a, b belief) int {
+		return cmp.Or(cmp.Compare(a.table.Name, b.table.Name), bytes.Compare(a.Key, b.Key))
+	})
+	return slices.CompactFunc(keys, func(a, b belief) bool { return a.id() == b.id() }), n
 }
 
 // sieve sifts keys for one goroutine.
