@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,12 +13,12 @@ import (
 )
 
 func throttleCommand() *cobra.Command {
-	var rate, slowdown string
-	command := verb("throttle [--max-rate RATE] [--max-slowdown PERCENT]", `Set how fast the copy and the proof may read.
+	var rate, slowdown, within string
+	command := verb("throttle [--max-rate RATE] [--max-slowdown PERCENT] [--finish-within TIME]", `Set how fast the copy and the proof may read.
 
-They slow down by themselves to keep production's p99 within --max-slowdown.
-Replay is never held back.`, func(ctx context.Context, s cli.Session) error {
-		adjustment, err := adjustmentOf(rate, slowdown)
+They slow down by themselves to keep production's p99 within --max-slowdown, but not so far
+that they would miss --finish-within. Replay is never held back.`, func(ctx context.Context, s cli.Session) error {
+		adjustment, err := adjustmentOf(rate, slowdown, within)
 		if err != nil {
 			return err
 		}
@@ -25,12 +26,13 @@ Replay is never held back.`, func(ctx context.Context, s cli.Session) error {
 	})
 	command.Flags().StringVar(&rate, "max-rate", "", "bytes a second for the whole cluster, such as 200MB; 0 lifts the cap")
 	command.Flags().StringVar(&slowdown, "max-slowdown", "", "how much production's p99 may grow, such as 10%; off ignores it")
+	command.Flags().StringVar(&within, "finish-within", "", "how long from now the copy and the sweep may take, such as 12h; off sets no time")
 	return command
 }
 
-func adjustmentOf(rate, slowdown string) (adjustment api.Adjustment, err error) {
-	if rate == "" && slowdown == "" {
-		return adjustment, usagef("give --max-rate, --max-slowdown or both")
+func adjustmentOf(rate, slowdown, within string) (adjustment api.Adjustment, err error) {
+	if rate+slowdown+within == "" {
+		return adjustment, usagef("give --max-rate, --max-slowdown or --finish-within")
 	}
 	if rate != "" {
 		adjustment.MaxBytesPerSecond = new(int64)
@@ -42,6 +44,12 @@ func adjustmentOf(rate, slowdown string) (adjustment api.Adjustment, err error) 
 		adjustment.MaxSlowdownPercent = new(int)
 		if *adjustment.MaxSlowdownPercent, err = spec.ParseSlowdown(slowdown); err != nil {
 			return adjustment, usagef("--max-slowdown: %w", err)
+		}
+	}
+	if within != "" {
+		adjustment.FinishWithin = new(time.Duration)
+		if *adjustment.FinishWithin, err = spec.ParseFinishWithin(within); err != nil {
+			return adjustment, usagef("--finish-within: %w", err)
 		}
 	}
 	return adjustment, nil

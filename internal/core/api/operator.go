@@ -94,6 +94,8 @@ type CheckReport struct {
 	// Seconds estimates the time to ready, and SweepSeconds that of one sweep.
 	Seconds      float64 `json:"estimated_seconds"`
 	SweepSeconds float64 `json:"estimated_sweep_seconds"`
+	// LatestSeconds is the time to ready if the throttle keeps the work at its floor.
+	LatestSeconds float64 `json:"estimated_latest_seconds"`
 	// The period of the search for silent damage is estimated to lie between
 	// ScrubSeconds, unhindered, and SlowestScrubSeconds, at the throttle's floor.
 	ScrubSeconds        float64 `json:"estimated_scrub_period_seconds"`
@@ -217,6 +219,8 @@ type Adjustment struct {
 	// MaxSlowdownPercent is how much production's p99 may grow. 0 stops the
 	// throttle from adapting.
 	MaxSlowdownPercent *int `json:"max_slowdown_percent,omitempty"`
+	// FinishWithin is how long from now the copy and the sweep may take. 0 sets no time.
+	FinishWithin *time.Duration `json:"finish_within,omitempty"`
 }
 
 // WaiveRequest names indexes, constraints or policies of the source.

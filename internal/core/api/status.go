@@ -158,7 +158,7 @@ type Load struct {
 	PerSecond float64 `json:"per_second"`
 	// P99Seconds is 0 while it has not been measured.
 	P99Seconds float64 `json:"p99_seconds"`
-	// BaselineP99Seconds was measured while copy and sweep stood still or, under the brake, were at their lowest budget.
+	// BaselineP99Seconds was measured while copy and sweep stood still or had their least share.
 	BaselineP99Seconds float64 `json:"baseline_p99_seconds"`
 	// BeforeP99Seconds is from just before the start, and so without replay. It is 0 unless the leading control node saw that.
 	BeforeP99Seconds float64 `json:"before_p99_seconds,omitempty"`
@@ -177,6 +177,13 @@ type Throttle struct {
 	Aside bool `json:"aside,omitempty"`
 	// ForetoldSeconds is the start's estimate of the whole copy and sweep with no brake. It is 0 unless the leading control node made it.
 	ForetoldSeconds float64 `json:"foretold_seconds,omitempty"`
+	// LatestSeconds is how long the rest of the copy and the sweep takes if the throttle keeps them at its floor, or 0 if there is none left.
+	LatestSeconds float64 `json:"latest_seconds,omitempty"`
+	// FinishBy is when they are to end, if the operator has said.
+	FinishBy time.Time `json:"finish_by,omitzero"`
+	// GivesWay names the setting that is not being kept, max_slowdown or finish_within, and Advice says why and what would help.
+	GivesWay string `json:"gives_way,omitempty"`
+	Advice   string `json:"advice,omitempty"`
 	// MaxSlowdownPercent is how much p99 may grow, or 0 if the throttle does not adapt.
 	MaxSlowdownPercent int `json:"max_slowdown_percent"`
 }

@@ -58,6 +58,8 @@ type Report struct {
 	Replay Replay `json:"replay,omitzero"`
 	// PacedBytes is what tasks have taken of the budget since the last report.
 	PacedBytes int64 `json:"paced_bytes,omitempty"`
+	// PacedTime is how long the reads of those bytes took, added up.
+	PacedTime time.Duration `json:"paced_time,omitempty"`
 	// AwaitedReplay says that a task has waited for replay since the last report.
 	AwaitedReplay bool `json:"awaited_replay,omitempty"`
 	// Room says that the worker shares its machine, and that the cores which it leaves to production have time to spare.

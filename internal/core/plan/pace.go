@@ -29,6 +29,11 @@ const (
 	PromisedPeriod = 10 * time.Minute
 )
 
+// CopyCost is what a copy takes of the budget, and what the sweep after it does.
+func CopyCost(size side.Size) (copying, sweeping float64) {
+	return float64(size.Bytes), float64(size.Bytes + size.Rows*KeyCostBytes)
+}
+
 // RepeatCost is what a pass of the repeated sweep takes of the budget, for its rows, its keys and its audit.
 // Rows that are stored compressed come to more than their size: to rowBytes, if that is known.
 func RepeatCost(size side.Size, rowBytes int64) float64 {

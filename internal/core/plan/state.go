@@ -94,6 +94,8 @@ type State struct {
 	// MaxSlowdownPercent is how much the throttle lets production's p99 grow. At
 	// 0 it does not adapt.
 	MaxSlowdownPercent int `json:"max_slowdown_percent,omitempty"`
+	// FinishWithin is how long after Started the copy and the sweep are to end, or 0.
+	FinishWithin time.Duration `json:"finish_within,omitempty"`
 }
 
 // OldestCursors is the first generation whose cursors say what the live side must have. A restore of the standby can bring earlier ones back.

@@ -80,6 +80,7 @@ func (c *checker) estimate(cluster Cluster) {
 		c.forecast(cluster)
 		c.ScrubSeconds, c.SlowestScrubSeconds = c.repeatSeconds()
 	}
+	c.estimateLatest()
 	c.SlowestScrubSeconds += startDelay.Seconds()
 	if c.ScrubSeconds > plan.PromisedPeriod.Seconds() {
 		c.Problems = append(c.Problems, side.Problem{

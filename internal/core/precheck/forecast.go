@@ -32,6 +32,8 @@ const (
 type sourcePace struct {
 	roundTrip         time.Duration
 	logBytesPerSecond float64
+	// lone says that scans go to the server that takes the writes.
+	lone bool
 }
 
 // watchPace returns a function that says how the source has fared since. A source that does not say has no pace.
@@ -48,7 +50,7 @@ func watchPace(ctx context.Context, source side.Side) func() sourcePace {
 		if cmp.Or(failure, err, prober.Probe(ctx)) != nil {
 			return sourcePace{}
 		}
-		return sourcePace{time.Since(ended), float64(after.LogBytes-before.LogBytes) / ended.Sub(began).Seconds()}
+		return sourcePace{time.Since(ended), float64(after.LogBytes-before.LogBytes) / ended.Sub(began).Seconds(), !after.ScansApart}
 	}
 }
 

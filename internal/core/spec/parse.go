@@ -126,6 +126,7 @@ func (r *reader) file(root *yaml.Node) *File {
 		"accept_lost":      func(n *yaml.Node) { f.AcceptLost = r.list(n, "accept_lost") },
 		"max_rate":         func(n *yaml.Node) { f.MaxBytesPerSecond = r.size(n, "max_rate", "/s") },
 		"max_slowdown":     func(n *yaml.Node) { f.MaxSlowdownPercent = r.slowdown(n) },
+		"finish_within":    func(n *yaml.Node) { f.FinishWithin = r.finishWithin(n) },
 		"compare_reads":    func(n *yaml.Node) { f.CompareReadsPercent = r.share(n, "compare_reads") },
 		"max_retained_log": func(n *yaml.Node) { f.MaxRetainedLogBytes = r.size(n, "max_retained_log", "") },
 		"max_mismatches":   func(n *yaml.Node) { f.MaxMismatches = r.count(n, "max_mismatches") },
@@ -161,6 +162,15 @@ func (r *reader) slowdown(n *yaml.Node) *int {
 		r.fail(n, "max_slowdown: %v", err)
 	}
 	return &percent
+}
+
+func (r *reader) finishWithin(n *yaml.Node) time.Duration {
+	text := r.text(n, "finish_within")
+	within, err := ParseFinishWithin(text)
+	if err != nil && text != "" {
+		r.fail(n, "finish_within: %v", err)
+	}
+	return within
 }
 
 var urlStart = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]*://`)

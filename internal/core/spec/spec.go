@@ -27,6 +27,8 @@ type File struct {
 	// MaxSlowdownPercent is how much the copy and the proof may raise
 	// production's p99. Nil is the default, and zero does not watch it.
 	MaxSlowdownPercent *int `json:"max_slowdown_percent,omitempty"`
+	// FinishWithin is how long the copy and the sweep may take, even if production then slows by more. Zero sets no time.
+	FinishWithin time.Duration `json:"finish_within,omitempty"`
 	// CompareReadsPercent of the gateways' reads are also made on the side that is not live. That shows its latency and warms
 	// its cache. It is off because it adds reads; turn it on for the days before a cutover. See journal/compared-reads.md.
 	CompareReadsPercent float64 `json:"compare_reads_percent,omitempty"`

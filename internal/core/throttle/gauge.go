@@ -8,45 +8,19 @@ import (
 )
 
 const (
-	// Traffic under leastPerSecond says too little, and is not watched.
-	leastPerSecond = 20
-	// A gauge watches p99 if that leaves tailPerTick requests beyond it. With
-	// less traffic it watches a lower percentile, down to p90.
-	p99Tail, p90Tail = 0.01, 0.1
-	tailPerTick      = 5
-	// An application's p99 is taken to be probeShortfall longer than that of a probe, which does no work.
+	// A tick with under leastRequests of a kind says too little of it.
+	leastRequests = 4
+	p99Tail       = 0.01
+	// An application's request is taken to last probeShortfall longer than a probe, which does no work.
 	probeShortfall = time.Millisecond
+	// A count of p99 takes tailRequests, and at least tailTime.
+	tailRequests, tailTime = 10_000, 5 * time.Second
 
-	// These memories count ticks of work, lulls, or trials.
-	workingMemory, restingMemory, noiseMemory = 3, 3, 30
-	shortMemory, longMemory                   = 3, 30
-	// Until it has been measured, the noise counts as priorLulls lulls of priorNoise. It is never under leastNoise.
-	priorNoise, priorLulls, leastNoise = 0.3, 2, 0.04
-	// A stall makes one trial count for no more than mostExcess.
-	mostExcess = 1.5
-	// These are in standard errors. Harm is suspected at the first, and shown at either of the others.
-	suspectErrors, shortErrors, longErrors = 1, 3, 2
+	recentMemory, baselineMemory = 2 * time.Second, 6 * time.Second
 )
 
-// gauge watches one kind of production request.
-//
-// A tick's level is the logarithm of its p99, which wanders by far more than the work may add.
-// So harm is only ever taken from a trial: a run of work, against the lulls on both sides of it.
-type gauge struct {
-	recent, baseline tally
-	// working and resting are the recent levels, and calmest the least that resting has been.
-	working, resting mean
-	calmest          float64
-	// lulls counts them, last is the level of the latest, and variance that of one.
-	lulls    int
-	last     float64
-	variance mean
-	// run adds up the levels of the runTicks of work since.
-	run, runTicks float64
-	// excess is the latest trial's, and short and long are means of those.
-	excess      float64
-	short, long mean
-}
+// Gauge watches one kind of production request. The zero Gauge is ready.
+type Gauge struct{ recent, baseline, tail tally }
 
 // Reading describes one kind of production request over the last few seconds.
 type Reading struct {
@@ -55,76 +29,39 @@ type Reading struct {
 	BaselineP99Seconds float64
 }
 
-func (g *gauge) reading() Reading {
+// Reading describes what the gauge has heard.
+func (g *Gauge) Reading() Reading {
 	return Reading{PerSecond: g.recent.perSecond(), P99Seconds: g.recent.p99(), BaselineP99Seconds: g.baseline.p99()}
 }
 
-func (g *gauge) watched() bool { return g.recent.perSecond() >= leastPerSecond }
-
-// learn takes a tick's requests, and reports whether they ended a trial.
-func (g *gauge) learn(counts latency.Counts, o Observation, kind tickKind) (tried bool) {
-	const recentMemory, baselineMemory = 2 * time.Second, 6 * time.Second
-	if g.recent.add(counts, o.elapsed(), recentMemory); !g.watched() || len(counts) == 0 || kind == unclear {
-		return false
+// Hear takes the requests that took elapsed to gather. It returns their Wait and their Tail for an Observation,
+// given the p99 from before the migration, or 0.
+func (g *Gauge) Hear(counts latency.Counts, elapsed time.Duration, probed bool, beforeP99 float64) (wait, tail float64) {
+	shortfall := 0.0
+	if probed {
+		shortfall = probeShortfall.Seconds()
 	}
-	seconds := latency.Exceeded(counts, min(max(tailPerTick/(g.recent.perSecond()*Tick.Seconds()), p99Tail), p90Tail))
-	if o.Probed {
-		seconds += probeShortfall.Seconds()
+	g.recent.add(counts, elapsed, recentMemory)
+	if g.tail.add(counts, elapsed, math.MaxInt64); g.tail.total >= tailRequests && g.tail.seconds >= tailTime.Seconds() || beforeP99 == 0 {
+		if beforeP99 > 0 {
+			tail = (g.tail.p99() + shortfall) / (beforeP99 + shortfall)
+		}
+		g.tail = tally{}
 	}
-	level := math.Log(seconds)
-	if kind == work {
-		g.working.add(level, workingMemory)
-		g.run, g.runTicks = g.run+level, g.runTicks+1
-		return false
+	if latency.Total(counts) >= leastRequests {
+		wait = MeanSeconds(counts) + shortfall
 	}
-	g.baseline.add(counts, Tick, baselineMemory)
-	if tried = g.lulls > 0 && g.runTicks > 0; tried {
-		g.excess = min(max(g.run/g.runTicks-(g.last+level)/2, -mostExcess), mostExcess)
-		g.short.add(g.excess, shortMemory)
-		g.long.add(g.excess, longMemory)
-	}
-	if g.lulls > 0 {
-		step := min(math.Abs(level-g.last), mostExcess)
-		g.variance.add(step*step/2, noiseMemory)
-	}
-	if g.resting.add(level, restingMemory); g.lulls == 0 || g.resting.value() < g.calmest {
-		g.calmest = g.resting.value()
-	}
-	g.lulls, g.last, g.run, g.runTicks = g.lulls+1, level, 0, 0
-	return tried
+	return wait, tail
 }
 
-// noise is the standard deviation of a level, and about that of a trial's excess.
-func (g *gauge) noise() float64 {
-	return max(math.Sqrt((g.variance.sum+priorLulls*priorNoise*priorNoise)/(g.variance.weight+priorLulls)), leastNoise)
-}
+// HearUndisturbed takes again the requests of a tick whose Decision was Undisturbed.
+func (g *Gauge) HearUndisturbed(counts latency.Counts) { g.baseline.add(counts, Tick, baselineMemory) }
 
-// suspects reports that the trials or the latest ticks point to harm, or that there has been no lull.
-func (g *gauge) suspects(allowed float64) bool {
-	over := func(excess, doubt float64) bool { return excess > allowed+suspectErrors*g.noise()*doubt }
-	return g.watched() && (g.lulls == 0 || over(g.long.value(), g.long.doubt()) ||
-		over(g.working.value()-g.resting.value(), math.Hypot(g.working.doubt(), g.resting.doubt())))
-}
-
-// shown returns the harm that the trials have shown to be over what is allowed, or 0.
-func (g *gauge) shown(allowed float64) float64 {
-	switch noise := g.noise(); {
-	case !g.watched():
-	case g.short.value() > allowed+shortErrors*noise*g.short.doubt():
-		return g.short.value()
-	case g.long.value() > allowed+longErrors*noise*g.long.doubt():
-		return g.long.value()
+// MeanSeconds counts no request as longer than their p99, so that one which waited for a lock does not pass for a queue. It is 0 if there are none.
+func MeanSeconds(counts latency.Counts) (mean float64) {
+	longest, total := latency.Exceeded(counts, p99Tail), float64(max(latency.Total(counts), 1))
+	for bucket, n := range counts {
+		mean += min(latency.Middle(bucket).Seconds(), longest) * float64(n) / total
 	}
-	return 0
+	return mean
 }
-
-// swelling is how much slower the lulls have become. A trial does not see harm that outlasts a lull, such as a backlog.
-func (g *gauge) swelling() float64 {
-	if !g.watched() {
-		return 0
-	}
-	return g.resting.value() - g.calmest
-}
-
-// forgetTrials is for when the work's rate has jumped.
-func (g *gauge) forgetTrials() { g.working, g.short, g.long = mean{}, mean{}, mean{} }

@@ -1,8 +1,8 @@
-// Package throttle is the brake on the copy and the sweep, and the operator's cap.
+// Package throttle sets the pace of the copy and the sweep.
 //
-// Bulk work spares production mostly by where it runs: see packages reader and yield.
-// A Brake, which is a state machine without I/O or a clock, sets a budget once trials show
-// that this is not enough. Pacers, which are safe for concurrent use, spend it.
+// Bulk work spares production mostly by where it runs: see packages reader and yield. For the harm that is left, a
+// Controller gives it a share of the live side's time, and a Schedule the pace below which it never goes.
+// Neither has I/O or a clock. Pacers, which are safe for concurrent use, spend the budget in short, even pieces.
 package throttle
 
 import (
@@ -27,10 +27,9 @@ const (
 
 // Rate is how fast work may go. The zero Rate has no limit.
 type Rate struct {
-	// BytesPerSecond holds between the lulls, and InLulls in them, where 0 is no work.
 	BytesPerSecond float64 `json:"bytes_per_second,omitempty"`
-	InLulls        float64 `json:"in_lulls,omitempty"`
-	Lulls          Lulls   `json:"lulls,omitzero"`
+	// Ample says that the limit is well over what the work uses.
+	Ample bool `json:"ample,omitempty"`
 	// Yield says that there is production traffic, to which reads of the live side give way.
 	Yield bool `json:"yield,omitempty"`
 	// Aside says that the live side is built in and busy, so that workers and the standby stand aside on a machine that they share with it.
@@ -42,7 +41,7 @@ type Rate struct {
 // AtMost returns the rate under a further limit, where 0 is none.
 func (r Rate) AtMost(bytesPerSecond float64) Rate {
 	if bytesPerSecond > 0 && (r.BytesPerSecond == 0 || bytesPerSecond < r.BytesPerSecond) {
-		r.BytesPerSecond, r.InLulls, r.Capped = bytesPerSecond, min(r.InLulls, bytesPerSecond), false
+		r.BytesPerSecond, r.Ample, r.Capped = bytesPerSecond, false, false
 	}
 	return r
 }
@@ -56,14 +55,8 @@ func (r Rate) CappedAt(bytesPerSecond float64) Rate {
 
 // Part returns a fraction of the rate.
 func (r Rate) Part(fraction float64) Rate {
-	r.BytesPerSecond, r.InLulls = r.BytesPerSecond*fraction, r.InLulls*fraction
+	r.BytesPerSecond *= fraction
 	return r
-}
-
-// allowance is the bytes that a limited rate allows in a stretch of time, counting from when it was received.
-func (r Rate) allowance(from, to time.Duration) float64 {
-	rest := r.Lulls.rest(from, to)
-	return (to-from-rest).Seconds()*r.BytesPerSecond + rest.Seconds()*r.InLulls
 }
 
 // Pacer spreads bytes over time. The size of a piece of work is known only once it is
@@ -74,8 +67,8 @@ type Pacer struct {
 	charged, paid float64
 	// guess is the cost of the latest piece.
 	guess int
-	// set is when the rate was, and at when work was last paid for.
-	set, at time.Time
+	// at is when work was last paid for.
+	at time.Time
 }
 
 // SetRate changes the rate, also for those that wait.
@@ -83,7 +76,7 @@ func (p *Pacer) SetRate(rate Rate) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.pay()
-	p.rate, p.set = rate, p.at
+	p.rate = rate
 }
 
 // Yields reports whether reads of the live side should give way to production.
@@ -116,7 +109,7 @@ func (p *Pacer) StandingAside(ctx context.Context) context.Context {
 func (p *Pacer) Sparing() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.rate.Yield && p.rate.BytesPerSecond > 0 && !p.rate.Capped
+	return p.rate.Yield && p.rate.BytesPerSecond > 0 && !p.rate.Capped && !p.rate.Ample
 }
 
 // PieceBytes is the size of a piece of work that suits the rate.
@@ -126,7 +119,7 @@ func (p *Pacer) PieceBytes(most int) int {
 	if p.rate.BytesPerSecond == 0 {
 		return most
 	}
-	if p.rate.Yield {
+	if p.rate.Yield && !p.rate.Ample {
 		most = min(most, yieldingPieceBytes)
 	}
 	return int(min(max(p.rate.BytesPerSecond*pieceTime.Seconds(), leastPieceBytes), float64(most)))
@@ -148,12 +141,12 @@ func (p *Pacer) pay() {
 	if p.rate.BytesPerSecond == 0 {
 		p.paid = p.charged
 	} else {
-		p.paid = min(p.charged, p.paid+p.rate.allowance(p.at.Sub(p.set), now.Sub(p.set)))
+		p.paid = min(p.charged, p.paid+now.Sub(p.at).Seconds()*p.rate.BytesPerSecond)
 	}
 	p.at = now
 }
 
-// Admit waits until all earlier pieces are paid for, and no lull forbids work. It
+// Admit waits until all earlier pieces are paid for. It
 // charges for one more at once, so that pieces start one by one and never in a burst.
 // Unless it fails, the caller passes what was charged to Settle.
 func (p *Pacer) Admit(ctx context.Context) (charged int, err error) {
@@ -189,14 +182,8 @@ func (p *Pacer) until(due float64) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.pay()
-	rate, most := p.rate.BytesPerSecond, recheckInterval
-	if now := p.at.Sub(p.set); p.rate.Lulls.rest(now, now+1) > 0 {
-		if rate, most = p.rate.InLulls, p.rate.Lulls.rest(now, now+recheckInterval); rate == 0 {
-			return most
-		}
-	}
 	if p.paid >= due {
 		return 0
 	}
-	return time.Duration(min((due-p.paid)/rate, most.Seconds()) * float64(time.Second))
+	return time.Duration(min((due-p.paid)/p.rate.BytesPerSecond, recheckInterval.Seconds()) * float64(time.Second))
 }

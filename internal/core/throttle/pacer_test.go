@@ -23,7 +23,7 @@ func TestPiecesStartOneByOne(t *testing.T) {
 		const pieceBytes = 1 << 20
 		var p Pacer
 		p.Settle(0, pieceBytes)
-		p.SetRate(Rate{BytesPerSecond: pieceBytes, Lulls: Lulls{Ticks: 0b11111}})
+		p.SetRate(Rate{BytesPerSecond: pieceBytes})
 		began, starts := time.Now(), make(chan time.Duration, 4)
 		var walks sync.WaitGroup
 		for range cap(starts) {
@@ -36,7 +36,7 @@ func TestPiecesStartOneByOne(t *testing.T) {
 		}
 		walks.Wait()
 		for i := range time.Duration(cap(starts)) {
-			if start := <-starts; (start - (i+1)*time.Second).Abs() > recheckInterval {
+			if start := <-starts; (start - i*time.Second).Abs() > recheckInterval {
 				t.Errorf("piece %d started after %v", i, start)
 			}
 		}
@@ -60,11 +60,5 @@ func TestPacerFollowsItsRateWhileOthersWait(t *testing.T) {
 
 		time.AfterFunc(time.Second, func() { p.SetRate(Rate{BytesPerSecond: 4000}) })
 		takes(2*time.Second, 5000)
-
-		// A lull holds work that owes nothing, and earns nothing.
-		p.SetRate(Rate{Lulls: Lulls{Ticks: 0b111, Phase: Tick / 2}})
-		takes(Tick*5/2, 0)
-		p.SetRate(Rate{BytesPerSecond: 1000, Lulls: Lulls{Ticks: 0b1101100}})
-		takes(time.Second+4*Tick+2*settleTime, 1000)
 	})
 }

@@ -8,76 +8,92 @@ import (
 	"github.com/tidemark/tidemark/internal/base/latency"
 )
 
-// fullRate is the most that the work can read from one node.
-const fullRate = 400 << 20
-
-// plant is a database under production traffic. A request collides with the
-// work by a chance that grows with both, and then takes several times as long.
-// A decision comes too late for the tick after the one that it is about.
+// plant is a server under production traffic, and a Controller whose decisions reach the work a tick late.
+// A request takes longer as the cores fill up, and what they cannot do in a tick waits for the next.
 type plant struct {
-	Brake
-	random *rand.Rand
-	// contention is the share of requests that collide at fullRate and 10,000 a second.
-	perSecond, contention float64
-	// drag is how much longer every request takes at fullRate and 10,000 a second, as in a queue.
-	drag float64
+	controller Controller
+	gauge      Gauge
+	random     *rand.Rand
+
+	// busy is the part of the cores that production takes, and replay that which replay does.
+	cores, busy, replay float64
+	perSecond           float64
+	// appetite is the most share that the work can use, and weight the part of a core that a whole share takes.
+	appetite, weight float64
+	// collisions is the part of the requests that take several times as long for each share in use.
+	collisions float64
 	// toll is how much longer every request takes while there is any work at all.
 	toll float64
-	// linger is how long the work goes on doing harm, as compactions do, and debt what is left of it.
-	linger time.Duration
-	debt   float64
 	// slowness multiplies every latency. So does chance, by a factor whose logarithm
 	// has a standard deviation of noise. Half of that is weather, which lasts for seconds.
 	slowness, noise, weather float64
-	busy                     bool
-	maxGrowth                float64
-	nodes                    int
+	backlog                  float64
 
-	job              uint64
-	probed           bool
+	working, probed  bool
+	maxGrowth        float64
+	before           float64
 	ordered, applied Decision
-	// spared has the latencies that the last run would have had without the work's drag.
+	// spared has the latencies that the last run would have had with no migration.
 	spared tally
 }
 
-func newPlant(seed uint64, perSecond, contention float64) *plant {
-	return &plant{random: rand.New(rand.NewPCG(seed, 0)), perSecond: perSecond, contention: contention, slowness: 1, maxGrowth: 0.1, nodes: 1}
+func newPlant(seed uint64, cores, busy float64) *plant {
+	return &plant{random: rand.New(rand.NewPCG(seed, 0)), cores: cores, busy: busy, perSecond: 2500, appetite: 8, weight: 1, slowness: 1, maxGrowth: 0.1}
 }
 
-// run returns production's p99, and the work's mean rate as a share of the full one.
+// start lets production run alone for a while, and then begins the work.
+func (p *plant) start() {
+	p.before, _ = p.run(10 * time.Second)
+	p.working = true
+}
+
+// run returns production's p99, and the mean share that the work used.
 func (p *plant) run(d time.Duration) (p99, share float64) {
 	var all tally
 	p.spared = tally{}
-	full := fullRate * float64(p.nodes)
 	for range d / Tick {
-		rate := 0.0
-		if p.busy {
-			rate = p.applied.AtMost(full).allowance(Tick, 2*Tick) / Tick.Seconds()
+		o := Observation{Working: p.working, Probed: p.probed, MaxGrowth: p.maxGrowth}
+		if p.working {
+			if o.Used = p.appetite; p.applied.Share > 0 {
+				o.Used = min(o.Used, p.applied.Share)
+			}
 		}
-		p.debt += (rate - p.debt) * Tick.Seconds() / max(p.linger, Tick).Seconds()
-		counts := p.serve(p.debt / full * p.perSecond / 10_000)
+		counts := p.serve(o.Used)
 		all.add(counts, Tick, math.MaxInt64)
-		share += rate / full / float64(d/Tick)
-		p.applied, p.ordered = p.ordered, p.Step(Observation{
-			Writes: counts, Bytes: int64(rate * Tick.Seconds()),
-			Working: p.busy, Job: p.job, Probed: p.probed, Nodes: p.nodes, Delay: Tick / 4, MaxGrowth: p.maxGrowth,
-		})
+		share += o.Used / float64(d/Tick)
+		o.Waits[Writes], o.Tail = p.gauge.Hear(counts, Tick, false, p.before)
+		o.Full = p.probed && p.backlog > 0
+		p.applied = p.ordered
+		p.controller, p.ordered = p.controller.Step(o)
 	}
 	return all.p99(), share
 }
 
-func (p *plant) serve(load float64) latency.Counts {
-	const lasting = 0.9
+// stretch is how many times as long a request takes on cores that are so busy.
+func (p *plant) stretch(busy float64) float64 {
+	const fullest = 0.98
+	busy = min(busy, fullest)
+	return 1 + math.Pow(busy, math.Sqrt(2*p.cores+2)-1)/(p.cores*(1-busy))
+}
+
+func (p *plant) serve(used float64) latency.Counts {
+	const lasting, serviceSeconds = 0.9, 1e-3
 	p.weather = lasting*p.weather + math.Sqrt(1-lasting*lasting)*p.random.NormFloat64()
 	slowness := p.slowness * math.Exp(p.noise*(p.weather+p.random.NormFloat64())/math.Sqrt2)
+	busy := p.busy + p.replay + used*p.weight/p.cores
+	p.backlog = max(p.backlog+(busy-1)*Tick.Seconds(), 0)
+	alone, stretch := p.stretch(p.busy), p.stretch(busy)*(1+min(p.toll, 1e6*used))
 	var took, spared histogram
 	for range int(p.perSecond * Tick.Seconds()) {
-		seconds := slowness * 1e-3 * math.Exp(0.4*p.random.NormFloat64())
-		spared.record(seconds)
-		if p.random.Float64() < p.contention*load {
+		seconds := slowness * serviceSeconds * math.Exp(0.4*p.random.NormFloat64())
+		spared.record(seconds * alone)
+		if p.random.Float64() < p.collisions*used {
 			seconds *= 2 + 3*p.random.Float64()
 		}
-		took.record(seconds * (1 + p.drag*load + min(p.toll, 1e6*load)))
+		if seconds *= stretch; !p.probed { // The application's own backlog does not hold a probe up.
+			seconds += p.backlog
+		}
+		took.record(seconds)
 	}
 	p.spared.add(spared.counts(), Tick, math.MaxInt64)
 	return took.counts()
@@ -106,11 +122,4 @@ func (h *histogram) counts() latency.Counts {
 		}
 	}
 	return counts
-}
-
-// start returns the p99 before the work begins.
-func (p *plant) start() (p99 float64) {
-	p99, _ = p.run(20 * time.Second)
-	p.busy = true
-	return p99
 }

@@ -81,6 +81,13 @@ func (s Session) Throttle(ctx context.Context, adjustment api.Adjustment) error 
 	default:
 		done = append(done, fmt.Sprintf("The copy and the proof may raise production's p99 by %d%%.", *percent))
 	}
+	switch within := adjustment.FinishWithin; {
+	case within == nil:
+	case *within == 0:
+		done = append(done, "The copy and the sweep have no time to end by.")
+	default:
+		done = append(done, fmt.Sprintf("The copy and the sweep are paced to end within %s.", human.Duration(within.Seconds())))
+	}
 	return Command(ctx, s, api.Adjust, adjustment, strings.Join(done, " "))
 }
 

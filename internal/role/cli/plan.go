@@ -129,6 +129,7 @@ func checkText(report api.CheckReport, success string) string {
 	if report.Tables > 0 {
 		s.add("Size", fmt.Sprintf("%s, about %s and %s", human.Plural(report.Tables, "table"), human.Plural(report.Rows+report.EmbeddedRows, "row"), human.Size(report.Bytes)))
 		s.add("Time", human.Estimate(report.Seconds)+" to ready, and "+human.Estimate(report.SweepSeconds)+" for a full sweep")
+		s.add("Latest", human.Estimate(report.LatestSeconds)+" to ready, if a busy source holds the throttle at its floor")
 		if len(report.Limits) > 0 {
 			s.add("Limit", report.Limits[0].Name)
 			s.add("Target", fmt.Sprintf("about %s of documents, and %s on disk with their indexes, for each replica", human.Size(report.DocumentBytes), human.Size(report.DiskBytes)))

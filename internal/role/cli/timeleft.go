@@ -2,18 +2,34 @@ package cli
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/base/human"
 	"github.com/tidemark/tidemark/internal/core/api"
 )
 
-// timeLeftText says when the copy and the sweep will end, and what the brake costs.
+// timeLeftText says when the copy and the sweep will end, when at the latest, and which setting gives way.
 func timeLeftText(status api.Status) []string {
-	// Work that has never been this much faster has not shown what it can do. Nor has work that began under the brake, as where probes watch it.
-	const leastGain = 1.5
 	if status.Phase != api.Copying && status.Phase != api.Verifying {
 		return nil
 	}
+	t, lines := status.Throttle, paceText(status)
+	if t.LatestSeconds > 0 {
+		lines = append(lines, human.Estimate(t.LatestSeconds)+" at the latest, however production fares")
+	}
+	if !t.FinishBy.IsZero() {
+		lines = append(lines, "finish_within asks for the end by "+t.FinishBy.Local().Format(time.DateTime+" MST"))
+	}
+	if t.GivesWay != "" {
+		lines = append(lines, t.GivesWay+" gives way: "+t.Advice)
+	}
+	return lines
+}
+
+// paceText gives the time left at this pace, and what the throttle costs.
+func paceText(status api.Status) []string {
+	// Work that has never been this much faster has not shown what it can do. Nor has work that began under the brake, as where probes watch it.
+	const leastGain = 1.5
 	t, pace := status.Throttle, human.Estimate(status.RemainingSeconds)+" at this pace"
 	foretold := t.ForetoldSeconds * (1 - (status.Copy.Fraction+status.Sweep.Fraction)/2)
 	switch {

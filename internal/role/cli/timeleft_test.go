@@ -19,7 +19,9 @@ func TestStatusSaysWhenTheWorkEndsAndWhatTheBrakeCosts(t *testing.T) {
 		"about 60 s with `tidemark throttle --max-slowdown off`": {
 			RemainingSeconds: 600, Copy: api.Progress{Fraction: 1}, Throttle: api.Throttle{Braking: true, ForetoldSeconds: 120},
 		},
-		"+50% since the start": {Production: api.Production{Writes: api.Load{PerSecond: 1, P99Seconds: 0.012, BeforeP99Seconds: 0.008}}},
+		"about 20 min at the latest":   {Throttle: api.Throttle{LatestSeconds: 1200}},
+		"finish_within gives way: why": {Throttle: api.Throttle{GivesWay: "finish_within", Advice: "why"}},
+		"+50% since the start":         {Production: api.Production{Writes: api.Load{PerSecond: 1, P99Seconds: 0.012, BeforeP99Seconds: 0.008}}},
 	} {
 		status.Phase = api.Copying
 		if text := statusText(status); !strings.Contains(text, want) {

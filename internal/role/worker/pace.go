@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/snapshot"
+	"github.com/tidemark/tidemark/internal/core/throttle/yield"
 )
 
 const (
@@ -26,6 +27,7 @@ type pacedReader struct {
 	// The latest scan was charged so much beforehand, and took at least this effort.
 	charged, effort int
 	summed          bool
+	took            time.Duration
 	// bottleneck, if set, is told of each scan that follows another, which ended at scanned.
 	bottleneck *bottleneck
 	scanned    time.Time
@@ -63,7 +65,9 @@ func (r *pacedReader) Scan(ctx context.Context, request side.ScanRequest) (_ sid
 	}
 	began := time.Now()
 	r.awaited.Store(new(api.WaitForSource))
+	ctx, took := yield.Timed(ctx)
 	chunk, err := r.Scanner.Scan(ctx, request)
+	r.took = took()
 	if r.bottleneck != nil && !r.scanned.IsZero() {
 		r.bottleneck.note(between, time.Since(began))
 	}
@@ -81,6 +85,7 @@ func (r *pacedReader) pace(_ context.Context, bytes int) error {
 	}
 	cost := r.worker.pacer.Cost(bytes, r.effort)
 	r.worker.paced.Add(int64(cost))
+	r.worker.pacedTime.Add(int64(r.took))
 	r.worker.pacer.Settle(r.charged, cost)
 	return nil
 }

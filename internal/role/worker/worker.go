@@ -56,6 +56,7 @@ type worker struct {
 	pacer          throttle.Pacer
 	counts         replay.Counts
 	checked, paced atomic.Int64
+	pacedTime      atomic.Int64
 	hot            sketch
 	witnesses      witness.Witnesses
 	copying        atomic.Bool
@@ -127,6 +128,7 @@ func (w *worker) heartbeat(ctx context.Context) (api.Orders, error) {
 		Replay:  api.Replay{Changes: w.counts.Changes.Swap(0), Writes: w.counts.Writes.Swap(0), CheckedBytes: w.checked.Swap(0)},
 		Opening: w.scope == nil, PacedBytes: w.paced.Swap(0), Room: idle.Room(), Hot: w.hot.take(), Reigns: w.witnesses.Reigns(),
 	}
+	report.PacedTime = time.Duration(w.pacedTime.Swap(0))
 	report.AwaitedReplay = w.scope != nil && w.scope.tracker.Awaited()
 	troubled := false
 	for _, f := range w.feeds {

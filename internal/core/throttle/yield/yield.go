@@ -12,6 +12,7 @@ package yield
 import (
 	"context"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -73,8 +74,20 @@ func Rows(ctx context.Context, bytes, most int) int {
 // Rest comes before each such statement. If the caller asked, it leaves the database time for those that waited behind the last.
 func Rest(ctx context.Context) {
 	if Asked(ctx) {
+		began := time.Now()
 		_ = retry.Sleep(ctx, leastRest) // The statement meets the end of ctx too.
+		if rested, ok := ctx.Value(restedKey{}).(*atomic.Int64); ok {
+			rested.Add(int64(time.Since(began)))
+		}
 	}
+}
+
+type restedKey struct{}
+
+// Timed returns a context for a read, and a function that says how long that has taken so far, without its Rests.
+func Timed(ctx context.Context) (context.Context, func() time.Duration) {
+	began, rested := time.Now(), new(atomic.Int64)
+	return context.WithValue(ctx, restedKey{}, rested), func() time.Duration { return max(time.Since(began)-time.Duration(rested.Load()), 0) }
 }
 
 // Reader paces one call. A nil Reader does nothing.

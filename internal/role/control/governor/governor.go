@@ -3,9 +3,7 @@
 package governor
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,19 +33,22 @@ type Governor struct {
 	scrubPacer, taskPacer throttle.Pacer
 	// These count the bytes of the current tick.
 	taskBytes, scrubBytes atomic.Int64
-	probes                latency.Histogram
+	// taskTime is how long the tasks' reads took.
+	taskTime atomic.Int64
+	probes   latency.Histogram
 
 	mu      sync.Mutex
 	traffic api.Traffic
-	brake   throttle.Brake
-	// decision is about the ticks from decided on.
-	decision       throttle.Decision
+	budget  budget
+	// decided is the latest tick that was observed.
 	decided        int
 	demand         schedule.Demand
 	load           load
 	used, scrubbed meter
-	// before is the last decision from before the migration.
-	before throttle.Decision
+	// done is how far the copy and the sweep have come.
+	done struct{ copied, swept float64 }
+	// floor is the least budget, in bytes a second.
+	floor  float64
 	outset Outset
 }
 
@@ -67,6 +68,7 @@ func (g *Governor) Start(ctx context.Context) {
 func (g *Governor) Hear(report api.Report) throttle.Rate {
 	g.hot.hear(report.Worker, report.Hot)
 	g.taskBytes.Add(report.PacedBytes)
+	g.taskTime.Add(int64(report.PacedTime))
 	g.mu.Lock()
 	g.load.noteRoom(report.Room)
 	g.mu.Unlock()
@@ -97,8 +99,10 @@ func (g *Governor) paceAt(ctx context.Context, rate throttle.Rate, step func() i
 	if err != nil {
 		return err
 	}
+	began := time.Now()
 	read := step()
 	g.taskPacer.Settle(charged, int(read))
+	g.taskTime.Add(int64(time.Since(began)))
 	g.taskBytes.Add(read)
 	return nil
 }
@@ -153,22 +157,23 @@ func (g *Governor) step(state *plan.State, demand schedule.Demand, replication s
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	scrubbed, elapsed := g.scrubBytes.Swap(0), time.Duration(tick-g.decided)*throttle.Tick
-	o := throttle.Observation{
-		Missed: tick - g.decided - 1, Reads: g.traffic.Reads, Writes: g.traffic.Writes,
-		Working: demand.Busy, Bytes: g.taskBytes.Swap(0), Nodes: demand.Nodes, Delay: demand.Interval,
-	}
-	if len(state.Jobs) > 0 {
-		o.Job = state.Jobs[0].ID
-	}
-	g.used.add(o.Bytes+scrubbed, elapsed)
+	read := g.taskBytes.Swap(0)
+	g.used.add(read+scrubbed, elapsed)
 	g.scrubbed.add(scrubbed, elapsed)
-	probed := g.load.bypassed
-	g.load.count(state, latency.Total(o.Reads)+latency.Total(o.Writes), replication.Replay.Changes, elapsed)
-	if o.Probed = g.load.bypassed; o.Probed != probed {
-		g.brake = throttle.Brake{}
+	g.load.count(state, latency.Total(g.traffic.Reads)+latency.Total(g.traffic.Writes), replication.Replay.Changes, elapsed)
+	t := tickOfWork{
+		Observation: throttle.Observation{Probed: g.load.bypassed, Working: demand.Busy}, elapsed: elapsed, nodes: demand.Nodes,
+		requests: [...]latency.Counts{g.traffic.Reads, g.traffic.Writes}, bytes: read, took: time.Duration(g.taskTime.Swap(0)),
+		outside: state.Stage == plan.None || state.Stage == plan.Ended,
 	}
-	if o.Probed {
-		o.Reads, o.Writes = probes, nil
+	if t.live = state.Live; len(state.Jobs) > 0 {
+		t.Job = state.Jobs[0].ID
+	}
+	if t.Probed {
+		t.requests, t.statements = [...]latency.Counts{probes, nil}, g.load.statements
+		if state.Live != side.Target {
+			t.probedBefore = g.outset.ProbedP99Seconds
+		}
 	}
 	percent := state.MaxSlowdownPercent
 	if state.Stage != plan.Running {
@@ -176,13 +181,11 @@ func (g *Governor) step(state *plan.State, demand schedule.Demand, replication s
 		percent = plan.DefaultSlowdownPercent
 	}
 	if g.exemption() == "" {
-		o.MaxGrowth = float64(percent) / 100
+		t.MaxGrowth = float64(percent) / 100
 	}
-	g.traffic, g.demand = noTraffic(), demand
-	g.decision, g.decided = g.brake.Step(o), tick
-	if state.Stage == plan.None || state.Stage == plan.Ended {
-		g.before = g.decision
-	}
+	g.traffic, g.demand, g.decided = noTraffic(), demand, tick
+	g.budget.step(t)
+	g.floor = g.schedule(state).Floor()
 
 	scrubRate := throttle.Rate{}.CappedAt(float64(state.MaxBytesPerSecond))
 	if demand.Busy {
@@ -195,8 +198,11 @@ func (g *Governor) step(state *plan.State, demand schedule.Demand, replication s
 func (g *Governor) Scarce() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.demand.Busy && g.decision.Braking
+	return g.demand.Busy && g.braking()
 }
+
+// braking reports that the work would use a larger budget.
+func (g *Governor) braking() bool { return g.budget.decision.Braking }
 
 // Serving reports that the gateways have traffic.
 func (g *Governor) Serving() bool {
@@ -210,8 +216,8 @@ func (g *Governor) rate(state *plan.State) (rate throttle.Rate) {
 	if state.MaxSlowdownPercent == 0 {
 		return rate
 	}
-	if rate = g.decision.Rate; rate.Lulls.Ticks != 0 {
-		rate.Lulls.Phase = g.since(g.decided)
+	if share := g.budget.bytesPerSecond(g.demand.Nodes); share > 0 {
+		rate.BytesPerSecond, rate.Ample = max(share, g.floor), !g.braking()
 	}
 	// Giving way costs a built-in node little. A database does it in short statements, which cost it more, and so only while it is busy.
 	rate.Yield = g.exemption() == "" || g.demand.Nodes > 0 && g.load.requests >= leastPerSecond
@@ -230,47 +236,4 @@ func (g *Governor) workerRate(state *plan.State) throttle.Rate {
 	}
 	rate = rate.CappedAt(limit - min(float64(g.scrubbed), limit*scrubShare))
 	return rate.Part(1 / float64(max(g.demand.Workers, 1)))
-}
-
-// Describe gives production and the budget, for the status.
-func (g *Governor) Describe(state *plan.State) (api.Production, api.Throttle) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	d, before := g.decision, throttle.Decision{}
-	if g.load.bypassed && state.Live != side.Target {
-		before.Reads.P99Seconds = g.outset.ProbedP99Seconds
-	} else if !g.load.bypassed && state.Stage == plan.Running {
-		before = g.before
-	}
-	production := api.Production{Reads: loadOf(d.Reads, before.Reads), Writes: loadOf(d.Writes, before.Writes), Probed: g.load.bypassed}
-	if state.Stage != plan.Running {
-		return production, api.Throttle{}
-	}
-	budget := g.rate(state)
-	if len(state.Jobs) == 0 && g.demand.Busy && budget.BytesPerSecond > 0 {
-		budget.BytesPerSecond = max(budget.BytesPerSecond, g.paceRepeat(budget).BytesPerSecond)
-	}
-	budget.BytesPerSecond = budget.BytesPerSecond*d.WorkShare + budget.InLulls*(1-d.WorkShare)
-	budget = budget.CappedAt(float64(state.MaxBytesPerSecond))
-	t := api.Throttle{
-		BytesPerSecond: budget.BytesPerSecond, UsedBytesPerSecond: float64(g.used),
-		Reason: cmp.Or(g.exemption(), string(d.Reason)), MaxSlowdownPercent: state.MaxSlowdownPercent,
-		Braking: d.Braking && !budget.Capped, FastestBytesPerSecond: d.Fastest, ForetoldSeconds: g.outset.ForetoldSeconds,
-		Aside: budget.Aside && !budget.Capped,
-	}
-	switch {
-	case budget.Capped:
-		t.Reason = "the operator's cap"
-	case state.MaxSlowdownPercent == 0:
-		t.Reason = "the throttle does not adapt"
-	case !g.demand.Busy && d.Reason == throttle.Starting:
-		t.BytesPerSecond, t.Reason = 0, "no copy or sweep is running"
-	case d.AtFloor:
-		t.Reason = fmt.Sprintf("%s, at the lowest budget", d.Reason)
-	}
-	return production, t
-}
-
-func loadOf(now, before throttle.Reading) api.Load {
-	return api.Load{PerSecond: now.PerSecond, P99Seconds: now.P99Seconds, BaselineP99Seconds: now.BaselineP99Seconds, BeforeP99Seconds: before.P99Seconds}
 }

@@ -113,7 +113,7 @@ func TestWorkThatStandsAsideIsBrakedOnlyWhileSomeMachineLacksRoom(t *testing.T) 
 			if rate := g.workerRate(state); rate.BytesPerSecond > 0 != c.limited || rate.Aside != (c.nodes > 0) {
 				t.Errorf("%+v: %+v", c, rate)
 			}
-			if _, described := g.Describe(state); described.Aside != (c.nodes > 0) {
+			if _, described := g.Describe(state, 0); described.Aside != (c.nodes > 0) {
 				t.Errorf("%+v: %+v", c, described)
 			}
 		}

@@ -32,7 +32,7 @@ func TestProbesAreComparedWithThoseFromBeforeReplay(t *testing.T) {
 		g := New(nil)
 		g.Begin(Outset{ProbedP99Seconds: ProbeIfBusy(t.Context(), running(2)), ForetoldSeconds: 90})
 		g.load.bypassed = true
-		production, throttle := g.Describe(&plan.State{Stage: plan.Running})
+		production, throttle := g.Describe(&plan.State{Stage: plan.Running}, 0)
 		if math.Abs(production.Reads.BeforeP99Seconds-0.001) > 0.0001 || throttle.ForetoldSeconds != 90 {
 			t.Errorf("%+v, %+v", production, throttle)
 		}

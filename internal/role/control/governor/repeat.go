@@ -1,8 +1,6 @@
 package governor
 
 import (
-	"cmp"
-
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/throttle"
 )
@@ -14,11 +12,9 @@ const workerBytesPerSecond = 256 << 20
 // nothing of what that needs. If the workers could not keep it anyway, production is not made to pay for the try.
 func (g *Governor) paceRepeat(rate throttle.Rate) throttle.Rate {
 	cost := plan.RepeatCost(g.demand.Size, g.demand.SweptBytes)
-	// The pace is a mean, so it has to be higher between the lulls.
-	share := cmp.Or(g.decision.WorkShare, 1)
-	rate = rate.AtMost(plan.RepeatRate(cost) / share)
+	rate = rate.AtMost(plan.RepeatRate(cost))
 	if needed := cost / plan.ScrubPeriod.Seconds(); needed <= workerBytesPerSecond*float64(g.demand.Present) {
-		rate.BytesPerSecond = max(rate.BytesPerSecond, needed/share)
+		rate.BytesPerSecond = max(rate.BytesPerSecond, needed)
 	}
 	return rate
 }

@@ -11,19 +11,19 @@ import (
 
 // The database is so busy that the brake is at its floor. Each pass reads the rows, and then audits their pages.
 func TestBrakeLetsAFewGigabytesBeSweptInTenMinutes(t *testing.T) {
-	const share, floor = 0.5, throttle.FloorBytesPerSecond
+	const floor = throttle.FloorBytesPerSecond
 	g, state := New(nil), &plan.State{Stage: plan.Running, MaxSlowdownPercent: 10}
-	g.decision = throttle.Decision{Rate: throttle.Rate{BytesPerSecond: floor}, WorkShare: share, Braking: true}
+	g.budget.decision = throttle.Decision{Share: throttle.LeastShare, Braking: true}
 	rateFor := func(size int64) float64 {
 		g.demand = schedule.Demand{Busy: true, Workers: 1, Present: 2, Size: side.Size{Rows: size / 300, Bytes: size}}
 		return g.workerRate(state).BytesPerSecond
 	}
 	for _, size := range []int64{3e9, 30e9} {
-		if read := rateFor(size) * share * 600; read < float64(2*2*size) {
+		if read := rateFor(size) * 600; read < float64(2*2*size) {
 			t.Errorf("%.0f bytes are read in 10 minutes, which is not two passes over %d", read, size)
 		}
 	}
-	if _, shown := g.Describe(state); shown.BytesPerSecond <= floor {
+	if _, shown := g.Describe(state, 0); shown.BytesPerSecond <= floor {
 		t.Errorf("the status gives the brake's budget: %+v", shown)
 	}
 	if rate := rateFor(3e12); rate != floor {

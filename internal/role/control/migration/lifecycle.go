@@ -37,7 +37,7 @@ func (e Started) apply(c *Change) error {
 	c.State = &plan.State{
 		Migration: p.Migration, Name: p.File.Name, PlanRevision: p.Revision, Stage: plan.Starting, Started: e.At.UTC(),
 		Request: e.Request, Live: side.Source, Reclosing: c.Reclosing, TargetPlace: p.TargetPlace, MaxBytesPerSecond: p.File.MaxBytesPerSecond,
-		MaxSlowdownPercent: *cmp.Or(p.File.MaxSlowdownPercent, new(plan.DefaultSlowdownPercent)),
+		MaxSlowdownPercent: *cmp.Or(p.File.MaxSlowdownPercent, new(plan.DefaultSlowdownPercent)), FinishWithin: p.File.FinishWithin,
 	}
 	c.Plan, c.Note = p, fmt.Sprintf("started %q", p.File.Name)
 	return nil
@@ -204,7 +204,7 @@ func (e PasswordsChanged) apply(c *Change) error {
 	return nil
 }
 
-// Adjusted pauses, resumes or caps a migration.
+// Adjusted pauses, resumes or caps a migration. Its FinishWithin counts from the migration's start.
 type Adjusted api.Adjustment
 
 func (e Adjusted) apply(c *Change) error {
@@ -222,8 +222,15 @@ func (e Adjusted) apply(c *Change) error {
 	if percent := e.MaxSlowdownPercent; percent != nil {
 		c.MaxSlowdownPercent, notes = *percent, append(notes, "set the allowed slowdown to "+spec.FormatSlowdown(*percent))
 	}
-	if c.MaxBytesPerSecond < 0 || c.MaxSlowdownPercent < 0 {
-		return errors.New("the rate and the slowdown cannot be negative")
+	if within := e.FinishWithin; within != nil {
+		note := "lifted the time to finish"
+		if *within != 0 {
+			note = "set the time to finish to " + c.Started.Add(*within).Format(time.DateTime+" MST")
+		}
+		c.FinishWithin, notes = *within, append(notes, note)
+	}
+	if c.MaxBytesPerSecond < 0 || c.MaxSlowdownPercent < 0 || c.FinishWithin < 0 {
+		return errors.New("the rate, the slowdown and the time to finish cannot be negative")
 	}
 	if paused := e.Paused; paused != nil && *paused != c.Paused {
 		note := "resumed"

@@ -47,7 +47,9 @@ func New(term *duty.Term, keeper *drift.Keeper, writes *foreign.Record, guard *i
 // Forecast is the chore that notes how fast the tables get on.
 func (r *Reporter) Forecast() duty.Chore {
 	return duty.Chore{What: "forecast", Every: forecastInterval, ByTables: true, Do: func(_ context.Context, now schedule.Situation) error {
-		r.forecast.observe(r.term.Board.Tables(now.State.Migration))
+		tables := r.term.Board.Tables(now.State.Migration)
+		r.forecast.observe(tables)
+		r.governor.HearProgress(tables.Copy.Fraction, tables.Sweep.Fraction)
 		return nil
 	}}
 }
@@ -85,7 +87,7 @@ func (r *Reporter) Status(ctx context.Context, _ api.Nothing) (api.Status, error
 	status.Copy, status.Sweep = r.forecast.complete(tables)
 	opened := r.term.Board.OpenSides()
 	status.RemainingSeconds = remainingSeconds(status.Copy, status.Sweep, opened != nil && opened.Target.Layout().Nodes == 0)
-	status.Production, status.Throttle = r.governor.Describe(state.State)
+	status.Production, status.Throttle = r.governor.Describe(state.State, status.RemainingSeconds)
 	slices.SortFunc(status.Nodes, func(m, n api.Node) int { return cmp.Or(cmp.Compare(m.Role, n.Role), cmp.Compare(m.Name, n.Name)) })
 	if state.Stage == plan.Ended && !state.Reclosing {
 		status.Errors = nil // Work that the end cut short is not tried again.
