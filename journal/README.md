@@ -41,6 +41,7 @@ Each entry is one design decision, with the options, their numbers and the choic
 - [Bulk reads run in an idle-class process beside each storage node](an-idle-reader-beside-each-storage-node.md)
 - [A checkpoint costs the node no flush, and workers read its files as they are](checkpoints-without-a-flush.md)
 - [A shard grants credit for its loads](credit-from-the-shard.md)
+- [The throttle steers a share of the server's time by queues, and has a floor that ends the work](a-share-steered-by-queues.md)
 - [The throttle: count slow requests, against a baseline that the work cannot raise](throttle-baseline-and-floor.md)
 - [The throttle: why a fifth of the traffic gave no speed](throttle-calm-traffic.md)
 - [The throttle: compare each tick of work with the lulls around it](throttle-interleaved-lulls.md)

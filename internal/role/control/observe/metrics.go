@@ -119,7 +119,7 @@ func (m emitter) production(s api.Status) {
 	for kind, load := range map[string]api.Load{"read": s.Production.Reads, "write": s.Production.Writes} {
 		m.emit("production_transactions_per_second", "The application's transactions.", load.PerSecond, "kind", kind)
 		m.emit("production_p99_seconds", "The application's p99 latency.", load.P99Seconds, "kind", kind)
-		m.emit("production_baseline_p99_seconds", "The p99 while copy, sweep and scrub stood still.", load.BaselineP99Seconds, "kind", kind)
+		m.emit("production_baseline_p99_seconds", "The p99 while copy and sweep stood still, or were at their floor.", load.BaselineP99Seconds, "kind", kind)
 	}
 	m.emit("production_probed", "1 if the reads are Tidemark's own probes, since no gateway has traffic.", truth(s.Production.Probed))
 	m.emit("throttle_budget_bytes_per_second", "The budget of copy, sweep and scrub, or 0 for no limit.", s.Throttle.BytesPerSecond)
