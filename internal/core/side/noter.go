@@ -21,6 +21,8 @@ type Noter interface {
 	Uncounted(ctx context.Context, t *record.Table) (bool, error)
 	// Recount takes each chunk of a scan of such a table, as if the target had inserted those rows.
 	Recount(ctx context.Context, t *record.Table, chunk Chunk) error
+	// Fillings says how it fills in the columns of some tables, by their names.
+	Fillings(ctx context.Context, tables []string) (map[string]Filling, error)
 	// Sequences lists those that it moves.
 	Sequences(ctx context.Context) ([]Sequence, error)
 	// CountThrough takes, by their names, how far the target has come in some of them, where its log no longer tells.

@@ -1,0 +1,160 @@
+package mapping
+
+import (
+	"slices"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/core/record"
+)
+
+// Kind is how an application holds a field's value.
+type Kind string
+
+// The kinds. Most are BSON's types.
+const (
+	KindString  Kind = "string"
+	KindBool    Kind = "bool"
+	KindInt     Kind = "int"
+	KindLong    Kind = "long"
+	KindDouble  Kind = "double"
+	KindDecimal Kind = "decimal"
+	KindBinary  Kind = "binary"
+	KindUUID    Kind = "uuid"
+	KindDate    Kind = "date"
+	KindMicros  Kind = "micros" // a time, as a long
+	KindJSON    Kind = "json"   // any value that JSON has
+	KindArray   Kind = "array"
+	KindObject  Kind = "object"
+)
+
+var kinds = map[form]Kind{
+	formText: KindString, formString: KindString, formArrayText: KindString, formBool: KindBool, formInt32: KindInt, formInt64: KindLong,
+	formWholeDecimal: KindDecimal, formDecimal: KindDecimal, formDouble: KindDouble, formBinary: KindBinary, formUUID: KindUUID,
+	formTimestamp: KindDate, formDate: KindDate, formMicros: KindMicros, formJSONB: KindJSON, formJSONBElement: KindJSON, formArray: KindArray, formRows: KindArray,
+}
+
+// Shape is the type of a document, or of one of its fields.
+type Shape struct {
+	Name string
+	Kind Kind
+	// Optional says that a document may lack the field.
+	Nullable, Optional bool
+	Labels             []string
+	Element            *Shape
+	Fields             []Shape
+}
+
+// Shape returns the type of the table's documents.
+func (c *Codec) Shape() Shape { return c.shapeOf(c.root) }
+
+func (c *Codec) shapeOf(f *field) Shape {
+	switch f.role {
+	case holdsFields:
+		s := Shape{Name: f.name, Kind: KindObject}
+		for _, child := range f.children {
+			s.Fields = append(s.Fields, c.shapeOf(child))
+		}
+		s.Optional = !slices.ContainsFunc(s.Fields, func(inner Shape) bool { return !inner.Optional })
+		return s
+	case holdsMicros:
+		return Shape{Name: f.name, Kind: KindLong, Nullable: true, Optional: true}
+	case holdsExact:
+		return Shape{Name: f.name, Kind: c.columns[f.column].shape().Kind, Nullable: true, Optional: true}
+	}
+	col := &c.columns[f.column]
+	s := col.shape()
+	s.Name, s.Optional = f.name, !col.inKey && c.mayBeOmitted(f.column)
+	return s
+}
+
+func (col *column) shape() Shape {
+	s := Shape{Kind: kinds[col.form], Nullable: col.Nullable()}
+	switch {
+	case col.form == formRows && col.Embeds.One:
+		s = col.rows.Shape()
+		s.Nullable = true
+	case col.form == formRows:
+		s.Element, s.Nullable = new(col.rows.Shape()), false
+	case col.form == formArray:
+		s.Element = new(col.element.shape())
+	case col.form == formText:
+		s.Labels = col.Labels
+	}
+	return s
+}
+
+// Place is where and how a document holds a column.
+type Place struct {
+	Field string `json:"field"`
+	Kind  Kind   `json:"kind"`
+	// Element is the Kind of an array's elements.
+	Element Kind `json:"element,omitempty"`
+	// Copy repeats a key column, and Micros is a time's companion.
+	Copy   string `json:"copy,omitempty"`
+	Micros string `json:"micros,omitempty"`
+	// Constant, if set, is the column's default: canonical extended JSON of a document that has it as v.
+	Constant string `json:"constant,omitempty"`
+}
+
+// Place returns that of a column, which has a constant default unless that is nil.
+func (c *Codec) Place(column int, constant record.Row) (Place, error) {
+	col := &c.columns[column]
+	p := Place{Field: col.field.path, Kind: kinds[col.form]}
+	if col.element != nil {
+		p.Element = kinds[col.element.form]
+	}
+	if col.copy != nil {
+		p.Copy = col.copy.path
+	}
+	if col.micros != nil {
+		p.Micros = col.micros.path
+	}
+	if col.form == formRows && !col.Embeds.One {
+		p.Constant = `{"v":[]}`
+	}
+	if constant == nil {
+		return p, nil
+	}
+	v, _ := constant.Next()
+	document, start := begin(nil)
+	document, err := col.appendField(document, col.field, "v", col.Conform(v, col.inKey))
+	if err != nil {
+		return p, err
+	}
+	text, err := bson.MarshalExtJSON(bson.Raw(endDocument(document, start)), true, false)
+	p.Constant = string(text)
+	return p, err
+}
+
+// Taking says how a driver takes a Claim.
+type Taking struct {
+	Rule       string `json:"rule"`
+	Collection string `json:"collection"`
+	Receipt    string `json:"receipt"`
+	// Fields make the value. The rule covers a document that has all of Present, and none of Absent.
+	Fields  []string `json:"fields"`
+	Present []string `json:"present"`
+	Absent  []string `json:"absent"`
+}
+
+// Taking fails for a rule whose condition asks more than which columns are null.
+func (c *Codec) Taking(claim *Claim) (_ Taking, ok bool) {
+	t := Taking{Rule: claim.Name, Collection: claim.Collection, Receipt: claim.receiptPath(), Fields: []string{}, Present: []string{}, Absent: []string{}}
+	for _, f := range claim.parts {
+		if t.Fields = append(t.Fields, f.path); f.role == holdsValue && !claim.NullsEqual {
+			t.Present = append(t.Present, f.path)
+		}
+	}
+	for _, test := range slices.Concat(claim.Where...) {
+		switch path := c.Path(test.Column); {
+		case test.Operator == record.IsNull:
+			t.Absent = append(t.Absent, path)
+		case test.Operator == record.NotIn && len(test.Values) == 0:
+			t.Present = append(t.Present, path)
+		default:
+			return t, false
+		}
+	}
+	return t, claim.Where == nil || len(claim.Where) == 1
+}
