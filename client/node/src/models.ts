@@ -1,0 +1,73 @@
+import { TidemarkError } from "./errors.js";
+
+/** What `tidemark models --as typescript` exports. */
+export interface Models {
+  format: number;
+  gatewayFence: boolean;
+  tables: Record<string, Table>;
+}
+
+export interface Table {
+  sql: string;
+  collection: string;
+  columns: Column[];
+  claims: Claim[];
+  omitNulls: boolean;
+  unwritable?: string;
+}
+
+export interface Column {
+  name: string;
+  key?: boolean;
+  field: string;
+  kind: string;
+  element?: string;
+  copy?: string;
+  micros?: string;
+  constant?: string;
+  default?: string;
+  sequence?: string;
+}
+
+export interface Claim {
+  rule: string;
+  collection: string;
+  receipt: string;
+  fields: string[];
+  present: string[];
+  absent: string[];
+}
+
+/** Values by the names of their columns. One that is undefined is left out. */
+export type Row = Record<string, unknown>;
+
+/** The numbers and UUIDs that an insert has filled in. */
+export type Filled = Record<string, bigint | string>;
+
+/** Returns the columns that a row gives. */
+export function given(table: Table, row: Row): Column[] {
+  const unknown = Object.keys(row).find((name) => !table.columns.some((column) => column.name === name));
+  if (unknown !== undefined) throw new TidemarkError(`the models have no column ${unknown} in ${table.sql}`);
+  return table.columns.filter((column) => row[column.name] !== undefined);
+}
+
+/** Returns the columns of the primary key, all of which the row must give. */
+export function keyOf(table: Table, row: Row): Column[] {
+  const key = table.columns.filter((column) => column.key);
+  const lacking = key.find((column) => row[column.name] == null);
+  if (lacking) throw new TidemarkError(`the key of ${table.sql} needs ${lacking.name}`);
+  return key;
+}
+
+/** One try at a transaction, on one side. */
+export interface Try {
+  begin(): Promise<void>;
+  insert(name: string, table: Table, row: Row): Promise<Filled>;
+  /** Inserts a row unless its key is there. If it is, the commit waits until no failover can undo that row. */
+  insertOnce(name: string, table: Table, row: Row): Promise<Filled | undefined>;
+  update(table: Table, key: Row, values: Row): Promise<boolean>;
+  commit(): Promise<void>;
+  /** Ends a try that has failed, and says what may follow. */
+  fail(error: unknown, committing: boolean): Promise<"stop" | "retry" | "unknown">;
+  end(): Promise<void>;
+}

@@ -1,0 +1,100 @@
+from contextlib import suppress
+from typing import Any, Literal
+from uuid import UUID
+
+import psycopg
+from psycopg.rows import tuple_row
+from psycopg.types.json import Jsonb
+from psycopg_pool import ConnectionPool, PoolClosed
+
+from ._errors import TidemarkError, Unavailable
+from ._models import Column, Filled, Row, Table, Try, Verdict, given, key_of
+
+# The fence's refusal, a conflict, a standby, a full server, a lost connection and a shutdown.
+PASSING = ("42501", "40001", "40P01", "25006", "53300", "08", "57P")
+# The server has refused the commit itself.
+REFUSED = ("22", "23", "40001", "40P01", "42", "P0")
+
+
+def quote(column: Column) -> str:
+    return '"' + column["name"].replace('"', '""') + '"'
+
+
+def parameters(columns: list[Column], row: Row) -> list[Any]:
+    return [Jsonb(row[c["name"]]) if c["kind"] == "json" and row[c["name"]] is not None else row[c["name"]] for c in columns]
+
+
+class Source(Try):
+    """A transaction on PostgreSQL."""
+
+    side: Literal["source"] = "source"
+
+    def __init__(self, tables: dict[str, Table], pool: ConnectionPool[Any]) -> None:
+        super().__init__(tables)
+        self._pool = pool
+        self._connection: psycopg.Connection[Any] | None = None
+
+    @property
+    def sql(self) -> psycopg.Connection[Any]:
+        if self._connection is None:
+            raise TidemarkError("the transaction has ended")
+        return self._connection
+
+    def _execute(self, statement: str, values: list[Any]) -> psycopg.RawCursor[tuple[Any, ...]]:
+        return psycopg.RawCursor(self.sql, row_factory=tuple_row).execute(statement, values)
+
+    def _begin(self) -> None:
+        self._connection = self._pool.getconn()
+        # Outside a transaction, the work's own `with sql.transaction()` would commit.
+        self._execute("BEGIN" if self.sql.autocommit else "SELECT", [])
+
+    def _insert(self, name: str, table: Table, row: Row) -> Filled:
+        return self._insert_with(table, row, "") or {}
+
+    def _insert_once(self, name: str, table: Table, row: Row) -> Filled | None:
+        filled = self._insert_with(table, row, f"ON CONFLICT ({', '.join(map(quote, key_of(table, row)))}) DO NOTHING")
+        if filled is None:  # A commit waits for a synchronous standby only if it has logged something.
+            self._execute("SELECT pg_logical_emit_message(true, 'tidemark answer', '')", [])
+        return filled
+
+    def _insert_with(self, table: Table, row: Row, clause: str) -> Filled | None:
+        columns = given(table, row)
+        drawn = [c for c in table["columns"] if c["name"] not in row and c.get("default") in ("number", "uuid")]
+        places = ", ".join(f"${i + 1}" for i in range(len(columns)))
+        values = f"({', '.join(map(quote, columns))}) OVERRIDING SYSTEM VALUE VALUES ({places})" if columns else "DEFAULT VALUES"
+        returning = ", ".join([f"{quote(c)}::text" for c in drawn] or ["true"])
+        found = self._execute(f"INSERT INTO {table['sql']} {values} {clause} RETURNING {returning}", parameters(columns, row)).fetchone()
+        if found is None:
+            return None
+        return {c["name"]: int(text) if c["default"] == "number" else UUID(text) for c, text in zip(drawn, found, strict=False)}
+
+    def _update(self, table: Table, key: Row, values: Row) -> bool:
+        changed, where = given(table, values), key_of(table, key)
+        equal = [f"{quote(c)} = ${i + 1}" for i, c in enumerate(changed + where)]
+        statement = f"UPDATE {table['sql']} SET {', '.join(equal[: len(changed)])} WHERE {' AND '.join(equal[len(changed) :])}"
+        return self._execute(statement, parameters(changed, values) + parameters(where, key)).rowcount > 0
+
+    def _commit(self) -> None:
+        if self.sql.info.transaction_status == psycopg.pq.TransactionStatus.INERROR:
+            raise TidemarkError("a statement failed and its error was caught, so the transaction was rolled back")
+        self.sql.commit()
+
+    def _judge(self, error: Exception, committing: bool) -> Verdict:
+        if not isinstance(error, psycopg.Error):
+            return (
+                "retry" if isinstance(error, Unavailable) else "unknown" if committing and not isinstance(error, TidemarkError) else "stop"
+            )
+        code = error.sqlstate or ""
+        if committing and not code.startswith(REFUSED):
+            return "unknown"
+        if code == "25006":
+            self.sql.close()
+        lost = not isinstance(error, PoolClosed) if self._connection is None else self.sql.closed
+        return "retry" if lost or code.startswith(PASSING) else "stop"
+
+    def _end(self) -> None:
+        if self._connection is not None:
+            with suppress(psycopg.Error):
+                self.sql.rollback()
+            self._pool.putconn(self.sql)
+            self._connection = None
