@@ -48,19 +48,18 @@ func TestNoNumberIsGivenTwiceAndADeclaredCollectionBlocksNothing(t *testing.T) {
 	m.cli.Must("start", "-f", m.cli.File(fmt.Sprintf("name: ledger\nsource: {url: %q, app_users: [%s]}\ntarget: {url: %q, app_users: [%s], collections: [sessions, carts]}\n",
 		m.sourceURL, pgtest.App, m.targetURL, mongotest.AppUser)))
 	m.cli.Ready()
-	gateway, given := dial(t, m.cli, 0), map[string]string{"10": "before the start"}
-	note := func(number any, when string) {
-		if was := given[fmt.Sprint(number)]; was != "" {
+	gateway, given := dial(t, m.cli, 0), map[int64]string{10: "before the start"}
+	note := func(number int64, when string) {
+		if was := given[number]; was != "" {
 			t.Fatalf("%v was given %s, and again %s", number, was, when)
 		}
-		given[fmt.Sprint(number)] = when
+		given[number] = when
 	}
 	draw := func(when string) {
 		for _, number := range drawNumbers(t, gateway, "orders", 1500) {
 			note(number, when)
 		}
 	}
-	const nextval = "SELECT nextval('orders_id_seq')::text"
 	draw("on the source")
 	for body, want := range map[string]string{
 		`{"table": "orders", "sequence": "none"}`:                      "no sequence",
@@ -77,7 +76,9 @@ func TestNoNumberIsGivenTwiceAndADeclaredCollectionBlocksNothing(t *testing.T) {
 	m.insert("sessions", bson.M{})
 	m.insert("carts", bson.M{})
 	m.rollback()
-	note(m.text(nextval), "after the rollback")
+	var next int64
+	m.ok(m.judge().QueryRow(t.Context(), "SELECT nextval('orders_id_seq')").Scan(&next))
+	note(next, "after the rollback")
 	draw("after the rollback")
 	if _, err := m.app.Collection("carts").InsertOne(t.Context(), bson.M{}); err == nil {
 		t.Error("a declared collection is open on the closed side")
