@@ -29,4 +29,5 @@ The gateway could serve them, but a plan has no default's expression, and one th
 It loses the reply to one commit in six. A fixed period was dropped before it failed, since the payers could fall in step with it and never lose some kind of commit.
 
 - With `promoteValues: false` on a read, the Node.js driver also leaves an error's code as an `Int32`. The fence's `Unauthorized` then matched no code to retry.
+- Under `omit_nulls` a mapped table forgets its nullable columns' defaults, so an insert could not fill them in. The models now take each constant from PostgreSQL's catalog.
 - With the work run although the row was there, the audit reports the accounts that are off.
