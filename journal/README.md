@@ -195,6 +195,7 @@ These entries were written of commit `19f48e5a`, before [it was merged](merging-
 - [`check` estimates from rows that it has mapped](an-estimate-from-mapped-rows.md)
 - [Claims are complete before the cutover, so no writer asks every shard](claims.md)
 - [Counters that reserve from the sequence](numbers-on-the-target.md)
+- [Clients over the usual drivers](clients-over-the-drivers.md)
 - [Compared reads leave the verdict to the lanes](compared-reads.md)
 - [Documents in the shape that their users expect](document-shapes.md)
 - [Embedded rows on a live target](embedded-rows-on-a-live-target.md)
