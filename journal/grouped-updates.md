@@ -34,7 +34,7 @@ This is `BenchmarkGroups` with `-benchtime 24000x` and the least group lowered t
 | 50 | 74, 77; 97, 92 | 87, 75; 83, 53 |
 
 Groups of 4 lose, and those of 50 were about a quarter faster. Between them the runs show no clear winner, so 12 is a guess. Tidemark's own CPU rose by 2 to 4 µs a row.
-So groups need large batches, and one lane for a table on each shard. **Their effect on `peak` has not been measured.**
+So groups need large batches, and one lane for a table on each shard. Their effect at the peak is in [the timings](four-changes-to-replay-over-many-tables.md).
 
 ## What is tested
 
@@ -44,8 +44,7 @@ They also cover a short count in the copy with a marker and a late load, a dupli
 
 ## What is left
 
-- The fault drills and test/realdb have not been run with groups.
-- No test reads a secondary, which applies the logged difference, or uses a key of several columns.
+- The suite's drills write too slowly to make groups. One drill was run by hand with groups of any size, on shards of three members.
 - The limits of 32 rows, 32 KiB and 2 s are guesses. Groups during a copy have not been timed.
 - Partial rows, tables sharded on part of `_id`, and plain replica sets could be grouped too.
 - A delete now follows the groups, so a row that takes a deleted row's unique value costs its batch a second try.

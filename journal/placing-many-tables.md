@@ -8,7 +8,7 @@ A batch pays MongoDB for each collection in it, and so does its read-back: see [
 
 Both steps are decided at `start` and stored in the placement. One without the new fields gives the lanes that it always gave. Neither step acts below 100 tables.
 
-1. **A quiet table has one lane on each shard.** A lane then has about 230 of the 900 tables. A table with 1/64 or more of the inserts, of the updates and deletes, or of the bytes still uses every lane. The counts are PostgreSQL's cumulative statistics. Under a weight of 1/rank, eight tables are busy.
+1. **A quiet table has one lane on each shard, and one on PostgreSQL.** A lane then has about 230 of the 900 tables, and 120 on the way back. A table with 1/64 or more of the inserts, of the updates and deletes, or of the bytes still uses every lane. The counts are PostgreSQL's cumulative statistics. Under a weight of 1/rank, eight tables are busy.
 2. **A quiet table under 64 MiB is one chunk, with one lane.** A lane then has about 64 tables. They are dealt to the shards and lanes in turn, busiest first. The table keeps its hashed key and no zone, so the balancer may split it. Its transactions then span shards, as after any chunk's move.
 
 | Way to place a collection | Verdict |
@@ -23,15 +23,24 @@ The zones' commands refuse a write concern. A shard's name is found through its 
 
 We feared that two more commands a table would slow `start`. On four shards and four cores, in turn, 100 collections took 2.1 and 2.4 s with zones, and 3.4 s twice without.
 
-**The gain in replay has not been measured.** One run of `realdb --shards 2 --tables 120 --scale 0.01 --writes 1000 --duration 3s peak` went through a cutover and a rollback. The machine was too busy for its figures to count, and it did not record which tables were placed.
+The gain in replay is in [the timings](four-changes-to-replay-over-many-tables.md).
 
-The placement's unit tests pass. On four real shards, a test shows that each small table is one chunk on its lane's shard, that no zone is left, that no transaction spans shards, and that the rows are right after a split and a move by hand.
+On four real shards, a test shows that each small table is one chunk on its lane's shard, that no transaction spans shards, and that the rows are right after a split and a move by hand.
+It uses a login with just the manual's privileges, shows that one without the two new ones is warned and placed without zones, and that an abort removes a zone which a dead process has left.
+
+## A table that becomes busy
+
+| Way on | Verdict |
+|---|---|
+| Move its keys to other lanes while replay runs | Not built. A key that moves to a lane which is further on misses the changes in between |
+| `recopy TABLE` also spreads its collection again | Not built. A collection is replaced only while it differs from its placement, which is what makes a late call harmless, and somebody's zone could keep it on one shard for ever |
+| **`recopy TABLE` gives it every lane of its shards** | Built. The table is wiped under a new generation, so no cursor stands for its keys. A small table stays on its shard, with four lanes, until the balancer splits it |
+
+A live target's table is never wiped, so there the way on begins with a rollback.
 
 ## What is left
 
-- **A table that is quiet at `start` and busy later keeps its one lane**, or one on each shard. So does a busy table whose statistics are missing, or drowned by other tables' past. Two readings a few seconds apart would give the present rate. `recopy` could give a table all lanes again.
+- Nothing notices that a quiet table has become busy, or that a busy one had no statistics. Only the lag shows it.
+- After the balancer has split a small table, its lane's transactions span shards, which has not been timed.
 - No test asserts PostgreSQL's counts, or lets the balancer itself split a table.
-- No test kills a process between a zone's making and its removal. The next call removes what is left, but an abort does not, and neither does a login that has lost its rights.
-- `check` does not say that a login lacks the rights for step 2. The test bed's ordinary login lacks them, and the manual's role with the two new privileges has not been shown to suffice.
 - A table that joins later is placed as before.
-- The existing tests with 100 tables or more, the fault drills and the manual's scripts have not been run. The changelog has no entry yet.

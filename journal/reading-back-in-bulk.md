@@ -42,11 +42,15 @@ What is checked has not changed. A version is still read before a batch replaces
 - In `test/sim`: the seeds, the mutations, families, the crowd, and the stories of benching and of keys left unread. They were not written for many tables.
 - One `realdb --shards 2 --tables 60 --scale 0.005 --writes 1000 --duration 12s peak` on a busy machine, through a cutover and a rollback. It shows that the path works, and is no timing.
 
-`test/realdb`, `test/faults`, `test/e2e` and `test/docs` were not run. A test there that writes to three tables or more may see the proof later.
+## The keys that a cutover leaves unread
+
+What the lanes have yet to read back at a cutover is compared afterwards, on both sides, by the watch. Over 900 tables that is up to 1.5 s of writes, in the log's order.
+A lookup on a live MongoDB takes a snapshot of its own for each table, and nearly every key had one to itself. The watch now joins batches until it has 64 keys a table, and sorts them.
+In `TestAWatchReadsWhatASwitchLeftUnreadTableByTable`, 10,000 keys of 50 tables took 10,000 lookups, and now take under 400.
 
 ## Not done
 
-- **No gain has been measured.** Time `realdb peak` against the parent commit, with the worker's memory.
+- The gain is in [the timings](four-changes-to-replay-over-many-tables.md). The worker's memory has not been measured.
 - The connectors' `Gather` is unchanged. It takes thousands of keys already: MongoDB's unites tables of up to 64 keys, and PostgreSQL's sends 10,000 keys a trip. A higher limit for uniting is untried.
 - Partial rows on MongoDB, as from an unchanged TOAST value, are read one table after another.
 - At 80,000 writes a second the bytes come first, after about a second. Keeping a digest of a whole row in place of the row would lift that. A hot key's replaced versions count too, since they may pin the log's buffers.

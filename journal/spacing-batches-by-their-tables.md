@@ -13,7 +13,8 @@ The way back stops at 200 ms, since its lag was 0.5 s already.
 
 | Who waits | How the lane hears | Gap |
 |---|---|---|
-| A switch from its first check on, or a repair | The leader's orders | None |
+| A switch that is under way | The leader's orders | None |
+| A switch's checks, or a repair | The leader's orders | 100 ms |
 | A job's load or second look | Its worker reports it, and the leader tells all workers for 2 s | 100 ms, or the copy's 200 |
 | A re-read | The question itself, for its lane and 1 s | 100 ms, or the copy's 200 |
 | The repeated sweep's second look, or one wait of the leader's | It does not | Unchanged |
@@ -37,9 +38,9 @@ These are single runs of `realdb --shards 2 --rounds 1 --tables 200 --scale 0.00
 
 **No saving of CPU is shown**, and the build without spacing was not run. At this rate a batch still had only 1.6 writes for each table. Any gain should come at higher rates, and with fewer tables in a lane.
 
+Its gain at size is in [the timings](four-changes-to-replay-over-many-tables.md).
+
 ## What is left
 
-- Time it at size, beside the build without it. The thresholds are guesses.
+- The thresholds are guesses.
 - Loads waited throughout the copy, so it kept its 200 ms. Spacing can help a copy only once loads no longer wait for lanes.
-- A switch's checks took 8 to 16 s here, all without spacing. If the lag grows then at the peak, keep 100 ms until the last checks.
-- The unit tests and some of the simulation's pass. `test/realdb`, `test/faults` and `test/e2e` were not run.

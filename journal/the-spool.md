@@ -75,6 +75,20 @@ One machine of 32 cores, with the spool off and on in turn, in one build. MongoD
 Two of the twelve runs passed their time limit and gave no figure, one with the spool and one without. The host was busiest in those, and MongoDB alone takes 20 of the cores at that rate.
 We cannot explain the faster backlog, and do not count it as a gain. Rows that do not compress double the WAL and come back a quarter slower. The built-in engines' rollback pauses about 30 ms longer, for one more tick and the appends.
 
+### Why wide rows come back slowly
+
+These are single runs of `realdb --shards 4 --scale 0.2 return-wide` on 32 cores, with one part of the append left out. Neither variant keeps the promise.
+
+| | Thousand rows a second | CPU, µs a row: Tidemark, PostgreSQL |
+|---|---|---|
+| As it is, first on a fresh machine | 2.7 | 605, 806 |
+| As it is, [in earlier runs](the-merge-against-the-release.md) | 5.4 to 6.2 | |
+| The append does not wait for the disk | 5.6 | 385, 592 |
+| The append sends 100 bytes of each parcel | 8.9 | 309, 423 |
+
+We had guessed that the wait for the disk was the cost, and it is not. The parcels' bytes cost PostgreSQL about 170 µs a row, and 5,600 rows a second leave 180 µs for each.
+So the limit is probably the one session that stores the parcels, in pieces of 2 KB, and deletes the old ones. Storing a parcel's parts through several sessions, before the head moves, should lift it. That is not built.
+
 ## A log that asks for the standby's rows
 
 Past MongoDB's snapshots, the log works out an `every_version` table's versions from the standby's rows, and waits for the lanes to reach what it has given. The lanes wait for a horizon, which only that log can give.
