@@ -63,6 +63,7 @@ func smallTablesLieOnOneShardEach(t *testing.T, c *mongotest.Cluster) {
 		return count("tags", store.Doc()) + count("shards", store.Doc("tags.0", store.Doc("$exists", true)))
 	}
 	f.require(zones() == 0, "a zone is left")
+	f.wantZoneCodes(c)
 	before := f.twoPhaseCommits()
 	f.okay(f.side.Load(f.ctx, f.loadOf(manyAccounts(500, 0)...)))
 	f.replay(f.puts(manyAccounts(600, 1))...)
@@ -92,4 +93,21 @@ func abortClosesSmallTablesThatWereNeverMade(t *testing.T, c *mongotest.Cluster)
 	f.ok(f.side.Prepare(f.ctx))
 	f.ok(f.side.Retire(f.ctx, false))
 	f.wantPlaceholder("after the abort")
+}
+
+// wantZoneCodes checks the errors that two processes give each other when both make collections.
+func (f *fixture) wantZoneCodes(c *mongotest.Cluster) {
+	f.Helper()
+	run := func(pairs ...any) error { return c.Admin.Database("admin").RunCommand(f.ctx, store.Doc(pairs...)).Err() }
+	place := func(zone any) error {
+		return run("updateZoneKeyRange", f.side.Namespace("zoned"), "min", store.Doc("_id", 0), "max", store.Doc("_id", 1), "zone", zone)
+	}
+	err := place("z")
+	f.require(store.HasCode(err, store.CodeNoZone), "a zone that is gone gives %#v", err)
+	f.ok(run("addShardToZone", c.Sets[0].Name, "zone", "z"))
+	f.ok(place("z"))
+	err = run("removeShardFromZone", c.Sets[0].Name, "zone", "z")
+	f.require(store.HasCode(err, store.CodeZoneInUse), "a zone that is in use gives %#v", err)
+	f.ok(place(nil))
+	f.ok(run("removeShardFromZone", c.Sets[0].Name, "zone", "z"))
 }

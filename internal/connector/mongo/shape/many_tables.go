@@ -20,7 +20,7 @@ func (s *Shaper) ValidatesEarly() bool { return s.Sharded() && len(s.Config.Plac
 
 // firstValidators returns those that some tables' collections are to be made with. Only a copy that bypasses them can follow.
 func (s *Shaper) firstValidators(ctx context.Context, tables []*record.Table) (map[*record.Table]bson.D, error) {
-	if len(tables) == 0 || !s.ValidatesEarly() {
+	if !s.ValidatesEarly() {
 		return nil, nil
 	}
 	v, err := s.ViewOf(ctx, store.Scope{})

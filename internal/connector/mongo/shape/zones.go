@@ -51,6 +51,9 @@ func (s *Shaper) gather(ctx context.Context, p *side.Placement, sizes []side.Siz
 
 // createPlaced makes the tables' collections under the given names. Calls take turns, and the last removes the zones that they share.
 func (s *Shaper) createPlaced(ctx context.Context, tables []*record.Table, nameOf func(*record.Table) string) error {
+	if len(tables) == 0 { // The zones may be a copy's, which is still making collections.
+		return nil
+	}
 	s.makers.Add(1)
 	err := s.making.Acquire(ctx)
 	if s.makers.Add(-1); err != nil {
@@ -82,8 +85,8 @@ func (s *Shaper) createInZone(ctx context.Context, t *record.Table, name, zone s
 	key := shardKeyFor(s.CollectionOf(t))
 	from, to := bound(key, bson.MinKey{}), bound(key, bson.MaxKey{})
 	if zone != "" {
-		if err := s.setZone(ctx, s.Namespace(name), from, to, zone); store.HasCode(err, store.CodeRangeOverlap) {
-			zone = "" // The range is in somebody else's zone, which decides.
+		if err := s.setZone(ctx, s.Namespace(name), from, to, zone); store.HasCode(err, store.CodeRangeOverlap, store.CodeNoZone) {
+			zone = "" // The range is in somebody else's zone, which decides. Or another call has made the collection, and removed ours.
 		} else if err != nil {
 			return err
 		}

@@ -16,7 +16,8 @@ const (
 	CodeInvalidOptions    = 72
 	CodeInvalidNamespace  = 73
 	CodeIndexConflict     = 85
-	CodeZoneInUse         = 177
+	CodeZoneInUse         = 163
+	CodeNoZone            = 177
 	CodeRangeOverlap      = 178
 	CodeOtherCollection   = call.CodeOtherCollection
 	CodeUnknownStage      = 40324
