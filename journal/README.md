@@ -152,6 +152,7 @@ Each entry is one design decision, with the options, their numbers and the choic
 - [MigrateX and the family](migratex-and-the-family.md)
 - [Copying into MongoDB, against dsync](peer-copy-into-mongodb.md)
 - [Copying into MongoDB: designs that avoid the cost](peer-copy-other-designs.md)
+- [Loads that replay never meets](loads-that-replay-never-meets.md)
 - [The figures from one machine no longer stand for the product](peer-figures-on-one-machine.md)
 - [Keeping up with both logs through the whole pipeline](peer-reading-both-logs.md)
 - [The pause between PostgreSQL and MongoDB](realdb-the-pause.md)
