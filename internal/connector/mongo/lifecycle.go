@@ -215,6 +215,10 @@ func (s *Side) Retire(ctx context.Context, live bool) error {
 	if err := errors.Join(s.LiftForgotten(ctx), s.shutOut(ctx), s.AwaitMaking(ctx)); err != nil {
 		return err
 	}
+	// No rename may follow the end, which notes each collection's UUID.
+	if err := s.DropAllStaging(ctx); err != nil {
+		return err
+	}
 	st, err := s.end(ctx, live)
 	if err == nil {
 		err = s.cleanUp(ctx, st)
@@ -266,6 +270,9 @@ func (s *Side) end(ctx context.Context, live bool) (*store.State, error) {
 // cleanUp leaves the users their own roles, and the collections open if the side is live, and otherwise shelved.
 func (s *Side) cleanUp(ctx context.Context, st *store.State) error {
 	if err := s.Barrier(ctx, access.Grace); err != nil {
+		return err
+	}
+	if err := s.DropAllStaging(ctx); err != nil { // a lane may have noted keys since the first time
 		return err
 	}
 	if err := s.Unblock(ctx, st); err != nil {

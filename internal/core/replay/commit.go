@@ -20,6 +20,8 @@ type party struct {
 	together bool
 	// yields says that a batch which other lanes keep waiting is given up, and not tried again.
 	yields bool
+	// notes are those that the batch settles.
+	notes []side.Notes
 }
 
 func (l *lane) alone() party { return party{lanes: []*lane{l}} }
@@ -71,7 +73,7 @@ func (by party) commit(ctx context.Context, writes []side.Change, through side.P
 			moves[i].To.Batches |= side.Bookmarked
 		}
 	}
-	batch := side.Batch{Lane: first.id, From: moves[0].From, To: moves[0].To, Changes: writes, With: moves[1:], Together: by.together, Passed: first.passing}
+	batch := side.Batch{Lane: first.id, From: moves[0].From, To: moves[0].To, Changes: writes, With: moves[1:], Together: by.together, Passed: first.passing, Notes: by.notes}
 	for _, l := range lanes[1:] {
 		batch.Passed = append(slices.Clip(batch.Passed), l.passing...)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -44,6 +45,8 @@ type lane struct {
 	// mostRoots is how many the next batch may mark, and ahead the latest commit that a read of their embedded rows may have seen.
 	mostRoots int
 	ahead     uint64
+	// rereadings has an entry for each table whose notes have been due.
+	rereadings map[*record.Table]*rereading
 
 	// cursor is the last that the standby is known to have stored, and read is
 	// how far this owner has read. Until read reaches it, the lane only shows
@@ -86,6 +89,11 @@ func (l *lane) run(ctx context.Context) error {
 		}
 		if err := l.follower.Turn(ctx, rewrite); err != nil {
 			return err
+		}
+		if more, err := l.reread(ctx); err != nil {
+			return err
+		} else if more {
+			continue
 		}
 		timer.Reset(l.due())
 		select {

@@ -32,6 +32,8 @@ type Placement struct {
 	Small map[string]int `json:"small,omitempty"`
 	// IndexedLate lists the tables whose shard key gets its index only after their first copy.
 	IndexedLate []string `json:"indexed_late,omitempty"`
+	// Staged has the tables that may be loaded where replay does not meet them, each with the most notes that it may have: see Stager.
+	Staged map[string]int64 `json:"staged,omitempty"`
 }
 
 // NewPlacement returns that of a migration that begins now, before any shards have lanes of their own.
@@ -54,6 +56,7 @@ func (p Placement) OneLane(t *record.Table, collides bool) bool {
 
 // Arranger is a target that has shards within one Layout shard.
 type Arranger interface {
+	Stager
 	// Arrange changes nothing. It returns a placement for Config.Tables, which
 	// have these sizes, and the problems of those that it cannot place.
 	Arrange(ctx context.Context, sizes []Size) (Placement, []Problem, error)

@@ -60,6 +60,9 @@ type Batch struct {
 	With []Move
 	// Together says that every other lane of the stream in the same part is at To's position.
 	Together bool
+	// Notes are Lane's, and their pages go in the same step. Changes has the rows of their keys, but for the Keys here, which stay noted.
+	// If a page is gone already, Apply fails with ErrCursorMoved.
+	Notes []Notes
 }
 
 // Moves lists all that the batch does to cursors.

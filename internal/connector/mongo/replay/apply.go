@@ -17,7 +17,7 @@ import (
 
 // Apply commits the batch and its cursor in one transaction.
 func (s *Receiver) Apply(ctx context.Context, batch side.Batch) error {
-	if len(batch.Changes) == 0 && len(batch.With) == 0 {
+	if len(batch.Changes) == 0 && len(batch.With) == 0 && len(batch.Notes) == 0 {
 		return s.moveCursor(ctx, batch)
 	}
 	batch.Changes = lastKeyFirst(batch.Changes)
@@ -75,7 +75,8 @@ func lastKeyFirst(changes []side.Change) []side.Change {
 // ApplyUnder vacates the tables that it is asked to, so that only the final values of their rows can collide.
 func (s *Receiver) ApplyUnder(outside context.Context, batch side.Batch, vacate func(*store.Collection) bool) error {
 	moves, lost, grouped := batch.Moves(), losses{began: time.Now()}, true
-	return s.Run(outside, store.Guarded{
+	var noted []note
+	err := s.Run(outside, store.Guarded{
 		AtHome: slices.ContainsFunc(moves, func(m side.Move) bool { return s.Guards.Lane(m.Lane).AtHome() }),
 		Scope:  store.Scope{Tables: gatedTables(batch.Changes)}, Refused: side.ErrCursorMoved,
 		Admit: func(v *store.View) error { return cmp.Or(v.StandingBy(s.Config.Migration), shape.OutOfStep(v, batch)) },
@@ -83,10 +84,14 @@ func (s *Receiver) ApplyUnder(outside context.Context, batch side.Batch, vacate 
 			if err := store.Held(s.Guards.Move(ctx, v.Stamp, moves)); err != nil {
 				return err
 			}
+			changes, notes, err := s.keepNotes(ctx, v, batch, outsideWipes(v, batch.Changes))
+			if noted = notes; err != nil {
+				return err
+			}
 			plan := replayPlan{side: s, gates: v.Gates, held: map[*store.Collection]map[string]documents.Holding{}, marked: map[*store.Collection][]record.Key{}}
 			plan.writes.AnyOrder = !slices.ContainsFunc(batch.Changes, func(c side.Change) bool { return keepsLogOrder(c.Table) })
 			plan.writes.Grouped = grouped
-			if err := plan.send(ctx, outsideWipes(v, batch.Changes), vacate); errors.Is(err, documents.ErrGroupRefused) {
+			if err := plan.send(ctx, changes, vacate); errors.Is(err, documents.ErrGroupRefused) {
 				grouped = false
 				return store.ErrConflict // for another try
 			} else if err != nil {
@@ -101,6 +106,10 @@ func (s *Receiver) ApplyUnder(outside context.Context, batch side.Batch, vacate 
 			return s.listMarks(ctx, plan.marked)
 		},
 	})
+	if err == nil {
+		s.notebook.remember(batch.Lane, noted)
+	}
+	return err
 }
 
 // outsideWipes leaves out the changes that a wipe under way would remove. The copy that follows it has them.

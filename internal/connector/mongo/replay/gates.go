@@ -23,6 +23,9 @@ func (s *Receiver) MoveGates(ctx context.Context, _ int, tables []*record.Table,
 	if err := s.Barrier(ctx, store.AbandonedAfter); err != nil {
 		return err
 	}
+	if err := s.stageStep(ctx, tables, started); err != nil {
+		return err
+	}
 	if to.Step == side.GateWiped {
 		if err := s.shaper.CreateMissing(ctx, tables); err != nil {
 			return err

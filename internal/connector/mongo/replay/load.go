@@ -42,6 +42,10 @@ type part struct {
 // Load stores the rows whose keys replay has not written.
 func (s *Receiver) Load(ctx context.Context, load side.Load) (int, error) {
 	l := &loader{side: s, collection: s.CollectionOf(load.Table), moved: load.Moved, open: side.Gate{Generation: load.Generation, Step: side.GateOpen}}
+	ctx, err := l.aim(ctx)
+	if err != nil {
+		return 0, err
+	}
 	// Every document is made first, so that a rejection stores nothing. Those of sparse rows are made again when their turn comes.
 	var parts []part
 	var rejected []side.Rejection
@@ -52,7 +56,7 @@ func (s *Receiver) Load(ctx context.Context, load side.Load) (int, error) {
 				parts, rejected = append(parts, part{documents.Insertion{Entries: entries}, p.shard, p.lane}), append(rejected, l.collection.Unfit(entries)...)
 				continue
 			}
-			encoded, unfit := l.collection.EncodeInsertion(entries)
+			encoded, unfit := l.into.EncodeInsertion(entries)
 			defer encoded.Release()
 			parts, rejected = append(parts, part{encoded, p.shard, p.lane}), append(rejected, unfit...)
 		}
@@ -69,13 +73,16 @@ func (s *Receiver) Load(ctx context.Context, load side.Load) (int, error) {
 			}
 			defer s.Loads[p.shard].Release(weight)
 			if !keep {
-				p.Insertion = l.collection.InsertionOf(p.Entries)
+				p.Insertion = l.into.InsertionOf(p.Entries)
 				defer p.Release()
+			}
+			if l.staging != nil {
+				return l.storeStaged(ctx, p)
 			}
 			return l.store(ctx, p)
 		})
 	}
-	err := group.Wait()
+	err = group.Wait()
 	return int(l.discarded.Load()), documents.AsRejection(err)
 }
 
@@ -103,6 +110,9 @@ type loader struct {
 	open       side.Gate
 	moved      func()
 	discarded  atomic.Int64
+	// into is the table's own collection, unless staging is set.
+	into    *documents.Collection
+	staging *store.Staging
 }
 
 // cut returns the rows of each transaction. There is one even for no rows.
@@ -119,7 +129,8 @@ func (l *loader) cut(entries []side.Entry) (parts [][]side.Entry) {
 	return append(parts, entries[first:])
 }
 
-func (l *loader) admit(v *store.View) error {
+// admitAny fails unless the gate takes the load, into whichever collection.
+func (l *loader) admitAny(v *store.View) error {
 	if err := v.StandingBy(l.side.Config.Migration); err != nil {
 		return err
 	}

@@ -16,7 +16,8 @@ type Receiver struct {
 	shaper *shape.Shaper
 	reader *read.Reader
 
-	Hollows Hollows
+	Hollows  Hollows
+	notebook notebook
 	// Loads admits the transactions of loads and wipes on each shard, by their rows.
 	Loads map[int]*semaphore.Weighted
 }

@@ -20,7 +20,9 @@ const mostShardBytes = 3 << 40
 // Arrange gives each of the cluster's shards lanes of its own, and spreads the large whole tables.
 func (s *Shaper) Arrange(ctx context.Context, sizes []side.Size) (side.Placement, []side.Problem, error) {
 	if !s.Sharded() {
-		return placement.Arrange(s.Config.Tables, sizes, 1), nil, nil
+		p := placement.Arrange(s.Config.Tables, sizes, 1)
+		placement.Stage(&p, s.Config.Tables, sizes)
+		return p, nil, nil
 	}
 	room, err := s.roomOfShards(ctx)
 	if err != nil {
@@ -32,7 +34,7 @@ func (s *Shaper) Arrange(ctx context.Context, sizes []side.Size) (side.Placement
 	if problems = append(problems, warnings...); err != nil {
 		return p, problems, fmt.Errorf("place the small tables: %w", err)
 	}
-	if len(p.Moved) > 0 {
+	if placement.Stage(&p, s.Config.Tables, sizes); len(p.Moved) > 0 {
 		login, err := access.ReadLogin(ctx, s.Admin)
 		if err != nil {
 			return p, problems, err

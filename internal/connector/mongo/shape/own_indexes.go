@@ -15,7 +15,7 @@ import (
 // This file is about the indexes that an operator has made on a collection.
 
 // carryIndexes gives them to the collection that is to replace it. The old one is sharded on a key, or on nil.
-func (s *Shaper) carryIndexes(ctx context.Context, c *store.Collection, oldKey bson.D, to string) error {
+func (s *Shaper) carryIndexes(ctx context.Context, c *store.Collection, oldKey bson.D, to string, options ...bson.E) error {
 	r, err := s.readRoster(ctx, c)
 	if err != nil {
 		return err
@@ -38,10 +38,10 @@ func (s *Shaper) carryIndexes(ctx context.Context, c *store.Collection, oldKey b
 		if ours || b.Name == "_id_" || uniqueName.MatchString(b.Name) || fmt.Sprint(b.Key) == fmt.Sprint(oldKey) {
 			continue
 		}
-		_, err := store.Durably(ctx, s.DB, store.Doc("createIndexes", to, "indexes", bson.A{spec}, "commitQuorum", "majority"))
+		_, err := store.Durably(ctx, s.DB, append(store.Doc("createIndexes", to, "indexes", bson.A{spec}, "commitQuorum", "majority"), options...))
 		if indexFault(err) != "" {
 			return &side.MigrationError{
-				Table: c.Table.Name, Cause: fmt.Sprintf("the collection must be sharded on other fields, and MongoDB refuses your index %q on it then", b.Name),
+				Table: c.Table.Name, Cause: fmt.Sprintf("the collection must be replaced, and MongoDB refuses your index %q on the new one", b.Name),
 				WayOn: "drop that index on the target", Err: err,
 			}
 		} else if err = store.Ignoring(err, store.CodeIndexConflict); err != nil {

@@ -28,10 +28,14 @@ func (s *Shaper) indexedLate(c *store.Collection) bool {
 
 // DropShardIndex does no harm when it is late, since the index comes back under another name.
 func (s *Shaper) DropShardIndex(ctx context.Context, c *store.Collection) error {
+	return s.dropShardIndexOf(ctx, c, c.Name())
+}
+
+func (s *Shaper) dropShardIndexOf(ctx context.Context, c *store.Collection, name string) error {
 	if !s.indexedLate(c) {
 		return nil
 	}
-	return store.Ignoring(s.alterIndexes(ctx, c.Name(), store.Doc("dropIndexes", c.Name(), "index", shardIndexName(c))), store.CodeIndexNotFound)
+	return store.Ignoring(s.alterIndexes(ctx, name, store.Doc("dropIndexes", name, "index", shardIndexName(c))), store.CodeIndexNotFound)
 }
 
 // lateShardIndex returns the index, if it is among those that a gate's step builds.

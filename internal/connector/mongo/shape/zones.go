@@ -18,7 +18,10 @@ import (
 // An empty collection whose whole range is in a zone is sharded as one chunk, on that zone's shard. The zone
 // is then taken away, so that the balancer can split a collection that grows: see journal/placing-many-tables.md.
 
-func (s *Shaper) zonePrefix() string { return "tidemark/" + s.DB.Name() + "/" }
+// zoneRoot starts the names of the zones of every migration.
+const zoneRoot = "tidemark/"
+
+func (s *Shaper) zonePrefix() string { return zoneRoot + s.DB.Name() + "/" }
 
 // zoneNeeds are the rights to make zones, and to find those that are left.
 var zoneNeeds = []store.Need{

@@ -10,8 +10,9 @@
 //	M/gate/TABLE               a table's gate
 //	M/indexes/COLLECTION       the names of its indexes, once they have changed
 //	M/claims/TABLE             how far a table's claims are filled in and checked
-//	M/wiping/                  the tables that are being wiped, and those in lockstep
+//	M/wiping/                  the tables that are being wiped, those in lockstep, and those that are staged
 //	M/marks/TABLE/RANDOM       the keys of the markers and stubs that one batch left
+//	M/notes/…                  the keys that a lane at home has noted; _tidemark.notes.M has those of the others
 //
 // # Concurrency
 //

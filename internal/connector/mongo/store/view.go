@@ -20,6 +20,8 @@ type View struct {
 	Wiping []string
 	// Lockstep has the tables whose lanes may commit only together.
 	Lockstep []string
+	// Staged has a record for each table that is staged, until its notes are settled.
+	Staged []Staging
 	// Stamp is that of the latest barrier to have begun.
 	Stamp guard.Stamp
 }
@@ -84,9 +86,12 @@ func (s *Store) ReadScope(ctx context.Context, of Scope) (*View, error) {
 // AddTo decodes one document of the control collection into a view.
 func (s *Store) AddTo(v *View, raw bson.Raw) error {
 	if id := raw.Lookup("_id").StringValue(); id == s.WipingID() {
-		var lists struct{ Tables, Lockstep []string }
+		var lists struct {
+			Tables, Lockstep []string
+			Staged           []Staging
+		}
 		err := bson.Unmarshal(raw, &lists)
-		v.Wiping, v.Lockstep = lists.Tables, lists.Lockstep
+		v.Wiping, v.Lockstep, v.Staged = lists.Tables, lists.Lockstep, lists.Staged
 		return err
 	} else if id == s.Guards.StampID() {
 		return raw.Lookup("at").Unmarshal(&v.Stamp)

@@ -70,7 +70,7 @@ func (r *Runner) copy(ctx context.Context, now schedule.Situation, job plan.Job,
 		return err
 	}
 	steps.Delegate()
-	if err := r.awaitTasks(ctx, job); err != nil {
+	if err := r.whileBounding(ctx, now, job, func(ctx context.Context) error { return r.awaitTasks(ctx, job) }); err != nil {
 		return err
 	}
 	steps.Begin(awaitingCatalog)

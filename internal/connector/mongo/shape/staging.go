@@ -1,0 +1,213 @@
+package shape
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/connector/mongo/access"
+	"github.com/tidemark/tidemark/internal/connector/mongo/call"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
+	"github.com/tidemark/tidemark/internal/core/placement"
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// This file makes, renames and drops the collections in which tables are staged: see journal/loads-that-replay-never-meets.md.
+// Every rename and drop names its collections' UUIDs, so one that comes late fails.
+
+// codeCommandFailed is how MongoDB refuses a rename to a name that has zones.
+const codeCommandFailed = 125
+
+// CreateStaging makes a staging collection for each of the tables that can have one, and returns their records.
+func (s *Shaper) CreateStaging(ctx context.Context, tables []*record.Table, generation int64) ([]store.Staging, error) {
+	if may, err := s.mayRename(ctx); err != nil || !may {
+		return nil, err
+	}
+	staged := make([]store.Staging, len(tables)+1)
+	numbers := make([]int, len(staged))
+	for i := range numbers {
+		numbers[i] = i
+	}
+	err := store.InParallel(ctx, numbers, func(ctx context.Context, i int) (err error) {
+		if i > 0 {
+			staged[i], err = s.createStaging(ctx, s.CollectionOf(tables[i-1]), generation)
+		} else if s.Config.Placement.Shards > 0 {
+			err = s.createCollection(ctx, s.NotesName(), store.Doc("place", "hashed"))
+		}
+		return err
+	})
+	return slices.DeleteFunc(staged, func(g store.Staging) bool { return g.Stage == 0 }), err
+}
+
+// mayRename reports whether the login has the rights, and can see that the operator uses no zones. Those belong to a name, and refuse a rename.
+func (s *Shaper) mayRename(ctx context.Context) (bool, error) {
+	login, err := access.ReadLogin(ctx, s.Admin)
+	if err != nil || !login.Allows(s.DB.Name(), "", "renameCollectionSameDB") || !login.Allows(s.DB.Name(), "", "dropCollection") {
+		return false, err
+	}
+	if !s.Sharded() {
+		return true, nil
+	}
+	found, err := s.Client.Database("config").Collection("shards").Find(ctx, store.Doc())
+	shards, err := store.All[struct{ Tags []string }](ctx, found, err)
+	for _, shard := range shards {
+		if slices.ContainsFunc(shard.Tags, func(zone string) bool { return !strings.HasPrefix(zone, zoneRoot) }) {
+			return false, nil
+		}
+	}
+	return err == nil, store.Ignoring(err, store.CodeUnauthorized)
+}
+
+// createStaging returns the zero Staging if the table's collection has any option or index that a new one would lack.
+func (s *Shaper) createStaging(ctx context.Context, c *store.Collection, generation int64) (none store.Staging, _ error) {
+	if !placement.MayStage(c.Table) || c.Place.Loose || len(c.Misspellings()) > 0 {
+		return none, nil
+	}
+	plain, err := s.CatalogOf(ctx, store.Doc("name", c.Name(), "type", "collection", "options", store.Doc()))
+	if err != nil || len(plain) == 0 {
+		return none, err
+	}
+	built, err := s.BuiltIndexes(ctx, c)
+	if err != nil || slices.ContainsFunc(built, func(b BuiltIndex) bool { return b.Name != "_id_" && (b.Name == "" || b.Name != shardIndexName(c)) }) {
+		return none, err
+	}
+	g := store.Staging{Table: c.Table.Name, Generation: generation, Stage: store.Loading, Replaces: plain[c.Name()].Info.UUID}
+	name := s.StagingPrefix() + g.Label()
+	if err := s.createCollection(ctx, name, shardKeyFor(c)); err != nil {
+		return none, fmt.Errorf("table %q: %w", g.Table, err)
+	}
+	if err := s.dropShardIndexOf(ctx, c, name); err != nil {
+		return none, err
+	}
+	id, err := call.UUID(ctx, s.DB.Collection(name))
+	if id == nil { // a later copy has dropped it
+		return none, err
+	}
+	g.UUID = *id
+	return g, nil
+}
+
+// HasRenamed reports whether a staging collection has the table's name. It fails if that can no longer come about.
+func (s *Shaper) HasRenamed(ctx context.Context, c *store.Collection, g store.Staging) (bool, error) {
+	// One that is renamed between the two looks is found by the second.
+	staging, err := call.UUID(ctx, s.DB.Collection(s.StagingPrefix()+g.Label()))
+	if err != nil {
+		return false, err
+	}
+	own, err := call.UUID(ctx, c.Collection.Collection)
+	switch {
+	case err != nil:
+		return false, err
+	case own != nil && own.Equal(g.UUID):
+		return true, nil
+	case own == nil || !own.Equal(g.Replaces): // the log shows that, and the table is copied again
+		return false, fmt.Errorf("collection %q has been dropped during its copy", c.Name())
+	case staging != nil && staging.Equal(g.UUID):
+		return false, nil
+	}
+	if v, err := s.View(ctx, c.Table); err != nil {
+		return false, err
+	} else if v.StandingBy(s.Config.Migration) != nil || v.Gates[g.Table].Generation != g.Generation {
+		return false, store.ErrGateMoved
+	}
+	return false, &side.MigrationError{
+		Table: g.Table, Cause: fmt.Sprintf("the collection %q, which held its copy so far, has been dropped", s.StagingPrefix()+g.Label()),
+		WayOn: fmt.Sprintf("run `tidemark recopy %s`", g.Table),
+	}
+}
+
+// RenameStaging gives a staging collection the table's name, in one step, and what the table's collection has been given meanwhile.
+func (s *Shaper) RenameStaging(ctx context.Context, c *store.Collection, g store.Staging) error {
+	if done, err := s.HasRenamed(ctx, c, g); done || err != nil {
+		return err
+	}
+	name := s.StagingPrefix() + g.Label()
+	err := s.carryOver(ctx, c, name, g.UUID)
+	if err == nil {
+		err = s.Unblocked(ctx, store.AbandonedAfter, func() error {
+			_, err := store.Durably(ctx, s.Admin, store.Doc("renameCollection", s.Namespace(name), "to", s.Namespace(c.Name()), "collectionUUID", g.UUID, "dropTarget", g.Replaces))
+			return err
+		})
+	}
+	if err == nil {
+		return nil
+	}
+	if done, failure := s.HasRenamed(ctx, c, g); done || failure != nil {
+		return failure
+	}
+	if store.HasCode(err, codeCommandFailed, store.CodeUnauthorized) {
+		return &side.MigrationError{
+			Table: g.Table, Cause: fmt.Sprintf("MongoDB refuses to give its copy the name %q, which may have been put in a zone: %s", c.Name(), err.Error()),
+			WayOn: fmt.Sprintf("run `tidemark recopy %s`, which then loads it under that name", g.Table), Err: err,
+		}
+	}
+	return err
+}
+
+// carryOver gives a staging collection the indexes and the options of the table's own.
+func (s *Shaper) carryOver(ctx context.Context, c *store.Collection, name string, id bson.Binary) error {
+	if err := s.CallOffBuilds(ctx, c.Name()); err != nil {
+		return err
+	}
+	if err := s.carryIndexes(ctx, c, shardKeyFor(c), name, store.Doc("collectionUUID", id)...); err != nil {
+		return err
+	}
+	listed, err := s.DB.ListCollectionSpecifications(ctx, store.Doc("name", c.Name()))
+	if err != nil || len(listed) == 0 {
+		return err
+	}
+	var options bson.D
+	for _, option := range []string{"validator", "validationLevel", "validationAction", "changeStreamPreAndPostImages"} {
+		if value := listed[0].Options.Lookup(option); !value.IsZero() {
+			options = append(options, bson.E{Key: option, Value: value})
+		}
+	}
+	if options != nil {
+		_, err = store.Durably(ctx, s.DB, append(store.Doc("collMod", name, "collectionUUID", id), options...))
+	}
+	return err
+}
+
+// DropStagingBefore drops the staging collections that some tables have from earlier generations.
+func (s *Shaper) DropStagingBefore(ctx context.Context, tables []*record.Table, generation int64) error {
+	return s.dropStaging(ctx, func(label string) bool {
+		return slices.ContainsFunc(tables, func(t *record.Table) bool {
+			number, ofTable := strings.CutPrefix(label, store.TableLabel(t.Name))
+			earlier, _ := strconv.ParseInt(number, 10, 64)
+			return ofTable && earlier < generation
+		})
+	})
+}
+
+// DropAllStaging drops every staging collection of the migration, and its notes.
+func (s *Shaper) DropAllStaging(ctx context.Context) error {
+	if len(s.Config.Placement.Staged) == 0 {
+		return nil
+	}
+	if err := s.dropStaging(ctx, func(string) bool { return true }); err != nil {
+		return err
+	}
+	return s.Unblocked(ctx, store.AbandonedAfter, func() error { return s.DB.Collection(s.NotesName()).Drop(ctx) })
+}
+
+func (s *Shaper) dropStaging(ctx context.Context, unwanted func(label string) bool) error {
+	prefix := s.StagingPrefix()
+	catalog, err := s.CatalogOf(ctx, store.Doc("name", bson.Regex{Pattern: "^" + regexp.QuoteMeta(prefix)}))
+	if err != nil {
+		return err
+	}
+	return store.InParallel(ctx, slices.Collect(maps.Values(catalog)), func(ctx context.Context, c store.CatalogEntry) error {
+		if !unwanted(c.Name[len(prefix):]) {
+			return nil
+		}
+		_, err := store.Durably(ctx, s.DB, store.Doc("drop", c.Name, "collectionUUID", c.Info.UUID))
+		return store.Ignoring(err, store.CodeOtherCollection)
+	})
+}

@@ -1,0 +1,127 @@
+package replay
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// This file reads again the keys that a lane noted while their table was staged: see side.Stager. Like embedded rows, they are
+// read between two commits and may be ahead of the cursor. Nothing relies on the table until the lane has passed what it read.
+
+const (
+	// One commit has at most mostNotes keys, so that the log's changes do not wait long for it. A table's first has firstNotes.
+	mostNotes, firstNotes = 1000, 64
+	// It should be about noteBatches times the size of a batch, and a read is given up at noteRoom times that.
+	noteBatches, noteRoom = 2, 4
+	// notePatience is how long a lane first waits for a read. The table may be locked, and the lane has others to replay.
+	notePatience = 2 * time.Second
+)
+
+// rereading is how a lane is getting on with one table's notes.
+type rereading struct {
+	most     int
+	patience time.Duration
+	// restsUntil is set when no note is left, or when a read has failed.
+	restsUntil time.Time
+}
+
+// reread commits the rows of some noted keys, and reports whether more may be due at once.
+func (l *lane) reread(ctx context.Context) (more bool, err error) {
+	stager := l.feed.Direction.Standby.As.Arranger
+	if stager == nil || l.read != l.cursor.Position {
+		return false, nil
+	}
+	var writes []side.Change
+	var taken []side.Notes
+	room := noteBatches * l.queue.batchBytes
+	for _, t := range stager.Landed() {
+		r := l.rereadingOf(t)
+		if time.Now().Before(r.restsUntil) || room <= 0 || len(writes) >= mostNotes {
+			continue
+		}
+		began := time.Now()
+		notes, rows, err := l.readNotes(ctx, t, r, min(r.most, mostNotes-len(writes)))
+		switch {
+		case errors.Is(err, side.ErrNoRoom):
+			r.most, more = max(r.most/noteRoom, 1), true
+		case err != nil:
+			slog.Warn("the keys that changed during a table's copy could not be read, and are tried again", "table", t.Name, "error", err)
+			r.most, r.patience = max(r.most/2, 1), min(2*r.patience, applyTimeout)
+			r.restsUntil = time.Now().Add(max(2*time.Since(began), idleInterval))
+		case len(notes.Pages) == 0:
+			r.restsUntil = time.Now().Add(idleInterval)
+		default:
+			bytes := 1
+			for i := range rows {
+				bytes += rows[i].Weight()
+			}
+			r.most, r.patience = max(min(noteBatches*l.queue.batchBytes*len(rows)/bytes, 2*noteRoom*r.most, mostNotes), 1), notePatience
+			writes, taken, room = append(writes, rows...), append(taken, notes), room-bytes
+		}
+	}
+	if len(taken) == 0 {
+		return more, ctx.Err()
+	}
+	return true, l.commitNotes(ctx, writes, taken)
+}
+
+func (l *lane) rereadingOf(t *record.Table) *rereading {
+	if l.rereadings == nil {
+		l.rereadings = map[*record.Table]*rereading{}
+	}
+	if l.rereadings[t] == nil {
+		l.rereadings[t] = &rereading{most: firstNotes, patience: notePatience}
+	}
+	return l.rereadings[t]
+}
+
+// readNotes returns a change for each of up to most noted keys, and their pages with the keys that it has not read.
+func (l *lane) readNotes(ctx context.Context, t *record.Table, r *rereading, most int) (side.Notes, []side.Change, error) {
+	ctx, cancel := context.WithTimeout(ctx, r.patience)
+	defer cancel()
+	notes, err := l.feed.Direction.Standby.As.Arranger.Notes(ctx, l.id, t, most)
+	if l.feed.State.Tables[t.Name].Halt != nil { // only a new copy ends that
+		notes.Keys = nil
+	}
+	if err != nil || len(notes.Keys) == 0 {
+		return notes, nil, err
+	}
+	request := side.LookupRequest{Table: t, Keys: notes.Keys[:min(most, len(notes.Keys))]}
+	if notes.Keys = notes.Keys[len(request.Keys):]; len(request.Keys) > 1 {
+		request.Room = side.NewRoom(noteRoom * noteBatches * l.queue.batchBytes)
+	}
+	entries, err := l.readAhead(ctx, []side.LookupRequest{request}, l.cursor.Position)
+	changes := make([]side.Change, len(entries))
+	for i, entry := range entries {
+		changes[i] = side.Change{Kind: side.Put, Table: t, Key: request.Keys[i], Row: entry.Row, Problem: entry.Problem, Position: l.cursor.Position, Existed: true}
+		if entry.Problem != "" {
+			changes[i].Kind = side.Unfit
+		} else if entry.Row == nil {
+			changes[i].Kind = side.Delete
+		}
+	}
+	return notes, changes, err
+}
+
+// commitNotes leaves the lane's position, and the time of its next batch, as they are.
+func (l *lane) commitNotes(ctx context.Context, changes []side.Change, taken []side.Notes) error {
+	writes, unfit := l.seen.fold(changes)
+	if err := l.feed.Accuse.Rejections(ctx, unfit); err != nil {
+		return err
+	}
+	by, last := l.alone(), l.committed
+	by.notes = taken
+	_, err := by.commitWithout(ctx, writes, l.cursor.Position, func(rows []side.Rejection) error { return l.feed.giveUp(ctx, rows) })
+	if l.committed = last; errors.Is(err, side.ErrTooLarge) && len(writes) > 1 {
+		for _, notes := range taken {
+			l.rereadingOf(notes.Table).most = max(len(writes)/len(taken)/2, 1)
+		}
+		return nil
+	}
+	return err
+}
