@@ -1,0 +1,196 @@
+package mongo
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
+)
+
+// staged returns a fixture whose table is being loaded under another name, and may have so many notes.
+func staged(t *testing.T, c *mongotest.Cluster, notes int64) *fixture {
+	f := newFixture(t, c)
+	f.config.Placement.Staged = map[string]int64{f.table.Name: notes}
+	f.side = f.open()
+	f.copying()
+	f.require(len(f.stagingNames()) == 1, "the staging collections are %q", f.stagingNames())
+	return f
+}
+
+func (f *fixture) stagingNames() []string {
+	names, err := f.admin.ListCollectionNames(f.ctx, store.Doc())
+	f.ok(err)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, f.side.StagingPrefix()) })
+}
+
+// reread does the lanes' part once the table has landed, two keys at a time, as if read at a commit. It returns the keys that were noted.
+func (f *fixture) reread(source []record.Row, seen uint64) (noted map[string]bool) {
+	f.Helper()
+	rows, noted := map[string]record.Row{}, map[string]bool{}
+	for _, row := range source {
+		rows[string(f.table.AppendKeyOf(nil, row))] = row
+	}
+	f.ok(retry.Until(f.ctx, func() (bool, error) { return f.apply() == nil && len(f.side.Landed()) > 0, nil }))
+	for lane := 0; lane < f.side.Layout().Lanes; {
+		notes, err := f.side.Notes(f.ctx, side.Lane{Index: lane}, f.table, 2)
+		if f.ok(err); len(notes.Pages) == 0 {
+			lane++
+			continue
+		}
+		batch, taken := f.batch(lane), min(2, len(notes.Keys))
+		for _, key := range notes.Keys[:taken] {
+			f.require(f.side.LaneOf(f.table, key) == lane, "lane %d has another's note", lane)
+			if noted[string(key)] = true; rows[string(key)] == nil {
+				batch.Changes = append(batch.Changes, f.delete(key))
+			} else {
+				batch.Changes = append(batch.Changes, f.put(rows[string(key)]))
+			}
+		}
+		notes.Keys = notes.Keys[taken:]
+		batch.Notes, batch.To.Seen = []side.Notes{notes}, seen
+		f.ok(f.side.Apply(f.ctx, batch))
+		again := f.batch(lane, batch.Changes...)
+		again.Notes = batch.Notes
+		f.require(errors.Is(f.side.Apply(f.ctx, again), side.ErrCursorMoved), "rows were written for notes that had gone")
+	}
+	return noted
+}
+
+func balanceOnly(id, balance int64) record.Row {
+	return record.NewRow(record.IntValue(id), record.IntValue(balance), record.Value{State: record.Unchanged})
+}
+
+func stagedTableLands(t *testing.T, c *mongotest.Cluster) {
+	const rows, seen = 9000, 50
+	f := staged(t, c, 1000)
+	sleeper, source, began, commits := f.open(), manyAccounts(rows, 0), f.head(), f.twoPhaseCommits()
+	f.okay(sleeper.Load(f.ctx, f.loadOf(source[:1]...)))
+	f.replay(f.puts(manyAccounts(40, 1))...)
+	f.replay(f.put(balanceOnly(3, 2)), f.put(balanceOnly(50, 2)), f.delete(f.key(rows-1)))
+	for _, want := range []int{1, rows} {
+		taken, err := f.side.Load(f.ctx, f.loadOf(source...))
+		f.require(err == nil && taken == want, "a load met %d keys, and not %d: %v", taken, want, err)
+	}
+	f.require(f.twoPhaseCommits() == commits, "notes have left their lanes' shards")
+	f.ok(f.side.BoundNotes(f.ctx, f.config.Tables))
+	f.wantRows()
+	staging := f.entrances()[0].Collection(f.stagingNames()[0])
+	_, refusal := staging.InsertOne(f.ctx, store.Doc("_id", -1))
+	f.require(store.HasCode(refusal, store.CodeUnauthorized) && store.HasCode(staging.FindOne(f.ctx, store.Doc()).Err(), store.CodeUnauthorized), "the application reaches the staging collection")
+	f.okay(f.admin.RunCommand(f.ctx, store.Doc("createIndexes", f.table.Collection, "indexes", bson.A{store.Doc("name", "theirs", "key", store.Doc("note", 1))})).Raw())
+	f.okay(f.admin.RunCommand(f.ctx, shape.Rules(f.table.Collection, store.Doc("unheard", store.Doc("$exists", false)))).Raw())
+
+	closed := make(chan error, 1)
+	go func() {
+		closed <- f.open().MoveGates(f.ctx, 0, f.config.Tables, side.Gate{Generation: 1, Step: side.GateClosed})
+	}()
+	late := f.loadOf(source[7])
+	source = slices.Concat(manyAccounts(40, 1), source[40:rows-1])
+	source[3], source[50] = account(3, 2, "note3"), account(50, 2, "note50")
+	noted := f.reread(source, seen)
+	f.require(len(noted) == 42, "%d keys were noted", len(noted))
+	f.wantRows(source...)
+	f.require(len(closed) == 0, "the gate has closed while rows were ahead of their lanes")
+	for lane := range f.side.Layout().Lanes {
+		batch := f.batch(lane)
+		batch.To.Position = side.EndOf(seen)
+		f.ok(f.side.Apply(f.ctx, batch))
+	}
+	f.ok(<-closed)
+	f.copied()
+	built, err := f.side.BuiltIndexes(f.ctx, f.side.CollectionOf(f.table))
+	f.require(err == nil && slices.ContainsFunc(built, func(b shape.BuiltIndex) bool { return b.Name == "theirs" }), "the operator's index is lost: %v", err)
+	catalog, err := f.side.Catalog(f.ctx)
+	f.require(err == nil && catalog[f.table.Collection].Options.Validator != nil, "the operator's validator is lost: %v", err)
+	f.require(len(f.changesSince(began)) == 0, "the log takes the loads or the rename for foreign writes")
+
+	f.moveFence(side.Sealed, side.Live)
+	f.okay(f.admin.Collection(f.table.Collection).DeleteOne(f.ctx, store.Doc("_id", int64(7))))
+	_, err = sleeper.Load(f.ctx, late)
+	f.require(err != nil && len(f.stagingNames()) == 0, "a load that woke after the cutover was taken")
+	f.wantRows(slices.Delete(source, 7, 8)...)
+}
+
+func tooManyNotesLandATableEarly(t *testing.T, c *mongotest.Cluster) {
+	f := staged(t, c, 3)
+	loader, source := f.open(), manyAccounts(20, 0)
+	f.okay(loader.Load(f.ctx, f.loadOf(source[:10]...)))
+	for range 2 { // a key that its lane has just noted counts once
+		f.replay(f.put(balanceOnly(1, 1)), f.put(balanceOnly(11, 1)), f.delete(f.key(19)))
+		f.ok(f.side.BoundNotes(f.ctx, f.config.Tables))
+		f.wantRows()
+	}
+	f.replay(f.put(balanceOnly(2, 1)))
+	f.ok(f.side.BoundNotes(f.ctx, f.config.Tables))
+	f.wantRows(source[:10]...)
+
+	rest := f.loadOf(source[10:]...)
+	source = source[:19]
+	source[1], source[2], source[11], source[12] = account(1, 1, "note1"), account(2, 1, "note2"), account(11, 1, "note11"), account(12, 1, "note12")
+	f.replay(f.put(balanceOnly(12, 1)))
+	f.require(len(f.reread(source, 0)) == 4, "a key was noted after the landing")
+	_, err := loader.Load(f.ctx, rest)
+	f.require(err != nil && side.Classify(err) == side.Passing, "a load for the staging collection ended with %v", err)
+	f.okay(loader.Load(f.ctx, rest))
+	f.copied().wantRows(source...)
+}
+
+func stagingIsGivenUp(t *testing.T, c *mongotest.Cluster) {
+	f := staged(t, c, 1000)
+	move := func(generation uint64, steps ...side.GateStep) (err error) {
+		for _, step := range steps {
+			err = errors.Join(err, f.side.MoveGates(f.ctx, 0, f.config.Tables, side.Gate{Generation: generation, Step: step}))
+		}
+		return err
+	}
+	wantHalt := func(err error) {
+		halt, ok := errors.AsType[*side.MigrationError](err)
+		f.require(ok && halt.Table == f.table.Name && strings.Contains(halt.WayOn, "recopy"), "got %v, and no halt of the table", err)
+	}
+	f.okay(f.side.Load(f.ctx, f.loadOf(manyAccounts(5, 0)...)))
+	f.replay(f.puts(manyAccounts(5, 1))...)
+	v, err := f.side.View(f.ctx)
+	f.ok(err)
+	f.ok(move(2, side.GateWiped))
+	left, err := f.admin.Collection(f.side.NotesName()).CountDocuments(f.ctx, store.Doc())
+	f.require(err == nil && left == 0 && len(f.stagingNames()) == 0, "a wipe has left %d pages and %q: %v", left, f.stagingNames(), err)
+	f.ok(move(2, side.GateOpen))
+	f.require(errors.Is(f.side.RenameStaging(f.ctx, f.side.CollectionOf(f.table), v.Staged[0]), store.ErrGateMoved), "a late rename did not find itself late")
+
+	f.ok(f.admin.Collection(f.stagingNames()[0]).Drop(f.ctx))
+	wantHalt(f.side.BoundNotes(f.ctx, f.config.Tables))
+	wantHalt(move(2, side.GateClosed))
+
+	f.ok(move(3, side.GateWiped, side.GateOpen))
+	guards, filter := f.side.Guards.On(0)
+	shard, err := shape.ShardOf(f.ctx, guards, filter)
+	f.ok(err)
+	run := func(command ...any) { f.ok(c.Admin.Database("admin").RunCommand(f.ctx, store.Doc(command...)).Err()) }
+	zone := []any{"updateZoneKeyRange", f.side.Namespace(f.table.Collection), "min", store.Doc("_id", bson.MinKey{}), "max", store.Doc("_id", int64(-1<<62)), "zone"}
+	run("addShardToZone", shard, "zone", "theirs")
+	run(append(zone, "theirs")...)
+	wantHalt(move(3, side.GateClosed))
+	f.ok(move(4, side.GateWiped, side.GateOpen))
+	load := f.loadOf(manyAccounts(5, 2)...)
+	load.Generation = 4
+	f.okay(f.side.Load(f.ctx, load))
+	f.wantRows(manyAccounts(5, 2)...)
+	run(append(zone, nil)...)
+	run("removeShardFromZone", shard, "zone", "theirs")
+
+	f.ok(move(5, side.GateWiped, side.GateOpen))
+	f.require(len(f.stagingNames()) == 1, "the table is not staged again")
+	f.ok(f.side.Retire(f.ctx, false))
+	catalog, err := f.side.Catalog(f.ctx)
+	f.require(err == nil && len(f.stagingNames()) == 0 && catalog[f.side.NotesName()].Name == "", "an abort has left %q: %v", slices.Sorted(maps.Keys(catalog)), err)
+}

@@ -1,0 +1,85 @@
+package realdb
+
+import (
+	"fmt"
+	"testing"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/role/node"
+	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+)
+
+// stagedTable has a thousand rows with long values, and statistics that make it large.
+func stagedTable(name string) string {
+	return fmt.Sprintf(`
+		CREATE TABLE %[1]s (id bigint PRIMARY KEY, old text, bal bigint, note text) WITH (autovacuum_enabled = off);
+		CREATE INDEX ON %[1]s (bal);
+		ALTER TABLE %[1]s ALTER note SET STORAGE EXTERNAL;
+		INSERT INTO %[1]s SELECT g, 'old', 0, repeat(g || 'z', 3000) FROM generate_series(1, 1000) g;`, name)
+}
+
+// startStaged starts a copy that does not end before it is unthrottled, and waits until it has loaded some rows under another name.
+func (m *migration) startStaged(tables ...string) {
+	m.Helper()
+	for _, table := range tables {
+		m.asAdmin(fmt.Sprintf("UPDATE pg_class SET reltuples = 1e6, relpages = 10 WHERE oid = '%s'::regclass", table))
+	}
+	m.start()
+	m.awaitCopying()
+	if staging := m.collectionsLike("staged"); len(staging) != len(tables) {
+		m.Fatalf("the staging collections are %q", staging)
+	}
+}
+
+func (m *migration) collectionsLike(kind string) []string {
+	names, err := m.admin.ListCollectionNames(m.Context(), bson.M{"name": bson.M{"$regex": `^_tidemark\.` + kind}})
+	m.ok(err)
+	return names
+}
+
+func TestStagedCopyOutlastsWritesKillsAndChanges(t *testing.T) {
+	m := prepare(t, setup{mongo: sharded, file: "max_rate: 50kB\n", schema: stagedTable("acct") + stagedTable("emptied") + stagedTable("leaver")})
+	m.startStaged("acct", "emptied", "leaver")
+	// The log leaves out the long value. Rows move between ranges that have been read and those that have not.
+	m.sql("UPDATE acct SET bal = id WHERE id % 2 = 0; UPDATE acct SET id = -id WHERE id > 950; UPDATE acct SET id = id + 2000 WHERE id BETWEEN 1 AND 9; DELETE FROM acct WHERE id % 50 = 11")
+	stop := m.keepWriting(
+		"UPDATE acct SET bal = # WHERE id IN (20, # * 7 % 1000)", "UPDATE acct SET id = -id WHERE abs(id) = 10 + # * 13 % 900",
+		"DELETE FROM acct WHERE id = 3000 + (# + 10) % 20", "INSERT INTO acct (id, note) VALUES (3000 + # % 20, repeat('#', 4000))")
+	clitest.Eventually(t, "notes", func() bool { return m.count(m.collectionsLike("notes")[0], bson.M{}) > 0 })
+	m.followed(func() { m.sql("ALTER TABLE acct DROP old, ADD tier int NOT NULL DEFAULT 3") })
+	m.sql("UPDATE emptied SET bal = 1; TRUNCATE emptied; INSERT INTO emptied (id) VALUES (5), (5000)")
+	m.cli.Must("leave", "leaver")
+	m.leftOut = append(m.leftOut, "leaver")
+	for _, role := range []node.Role{node.Worker, node.Control} {
+		for _, n := range m.cli.Role(role) {
+			m.ok(n.Kill())
+			m.ok(n.Start())
+		}
+	}
+	clitest.Eventually(t, "a leader", func() bool { _, code := m.cli.Run("throttle", "--max-rate", "0"); return code == 0 })
+	m.settle()
+	stop()
+	m.cli.Must("verify", "--full")
+	if left := m.collectionsLike("staged"); len(left) > 0 {
+		t.Fatalf("the copy has left %q", left)
+	}
+	m.wantDocuments(2, "emptied", bson.M{})
+	m.prove()
+}
+
+func TestStagedCopyIsAbortedAndThenMadeOnAReplicaSet(t *testing.T) {
+	m := prepare(t, setup{file: "max_rate: 50kB\n", schema: stagedTable("acct") + "CREATE UNIQUE INDEX ON acct (bal) WHERE bal > 0; UPDATE acct SET bal = id"})
+	m.startStaged("acct")
+	m.cli.Must("abort")
+	if left := m.collectionsLike("staged"); len(left) > 0 {
+		t.Fatalf("the abort has left %q", left)
+	}
+	m.startStaged("acct")
+	// Loaded rows go on holding the values that later ones have taken.
+	m.sql("UPDATE acct SET bal = -bal; UPDATE acct SET bal = 1001 + bal; DELETE FROM acct WHERE id % 10 = 0")
+	m.unthrottle()
+	m.settle()
+	m.wantNoCopyAgain()
+	m.prove()
+}
