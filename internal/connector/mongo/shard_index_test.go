@@ -14,7 +14,7 @@ func largeTableGetsItsShardIndexLast(t *testing.T, c *mongotest.Cluster) {
 	arrange := func(size side.Size) (late bool) {
 		p, _, err := f.side.Arrange(f.ctx, []side.Size{size})
 		f.ok(err)
-		f.config.Placement = p
+		f.config.Placement, f.config.Placement.Staged = p, nil
 		return p.IndexedLate != nil
 	}
 	f.require(!arrange(side.Size{Rows: 1e6, Bytes: 3e8}) && arrange(side.Size{Rows: 1e8, Bytes: 3e10}), "the table's size does not decide")

@@ -20,7 +20,7 @@ import (
 // staged returns a fixture whose table is being loaded under another name, and may have so many notes.
 func staged(t *testing.T, c *mongotest.Cluster, notes int64) *fixture {
 	f := newFixture(t, c)
-	f.config.Placement.Staged = map[string]int64{f.table.Name: notes}
+	f.config.Placement.Staged, f.config.Placement.IndexedLate = map[string]int64{f.table.Name: notes}, []string{f.table.Name}
 	f.side = f.open()
 	f.copying()
 	f.require(len(f.stagingNames()) == 1, "the staging collections are %q", f.stagingNames())
@@ -110,6 +110,7 @@ func stagedTableLands(t *testing.T, c *mongotest.Cluster) {
 	f.copied()
 	built, err := f.side.BuiltIndexes(f.ctx, f.side.CollectionOf(f.table))
 	f.require(err == nil && slices.ContainsFunc(built, func(b shape.BuiltIndex) bool { return b.Name == "theirs" }), "the operator's index is lost: %v", err)
+	f.require(slices.ContainsFunc(built, func(b shape.BuiltIndex) bool { return b.Name == "_id_hashed.built" }), "the hashed index did not come last")
 	catalog, err := f.side.Catalog(f.ctx)
 	f.require(err == nil && catalog[f.table.Collection].Options.Validator != nil, "the operator's validator is lost: %v", err)
 	f.require(len(f.changesSince(began)) == 0, "the log takes the loads or the rename for foreign writes")

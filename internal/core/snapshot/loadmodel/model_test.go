@@ -5,34 +5,22 @@ import (
 	"testing"
 )
 
-// A setting says what can happen. All of it at once leaves room for one commit, so the others each go deeper into a part.
+// A setting says what can happen. All of it at once leaves room for two commits, so the others each go deeper into a part.
 type setting struct {
 	commits, faults int8
-	kinds           []kind
 
-	pageOrder, showsLate, standby, sleeper, lateCreates, rival bool
-	crashes, restarts, elections, strangers                    bool
-	// Tables of these shapes may not be loaded this way.
-	everyVersion, shardsByColumn bool
+	sleeper, bounded, staleListings         bool
+	crashes, restarts, elections, strangers bool
 }
 
 var (
-	keyed = []kind{put, patch, remove, arrive}
-
-	hotKey      = setting{commits: 4, kinds: keyed, faults: 1, crashes: true}
-	movedRows   = setting{commits: 3, kinds: keyed, pageOrder: true}
-	lateLoader  = setting{commits: 2, kinds: keyed, pageOrder: true, sleeper: true, showsLate: true, faults: 1, crashes: true}
-	slowCommits = setting{commits: 3, kinds: keyed, showsLate: true}
-	standby     = setting{commits: 2, kinds: keyed, pageOrder: true, standby: true}
-	tableEvents = setting{commits: 2, kinds: []kind{put, patch, remove, bulk, rewrite}, pageOrder: true, sleeper: true}
-	lateLeader  = setting{commits: 2, kinds: []kind{patch, remove}, sleeper: true, lateCreates: true, faults: 1, restarts: true}
-	elections   = setting{commits: 2, kinds: keyed, pageOrder: true, sleeper: true, faults: 2, elections: true}
-	uniqueValue = setting{commits: 2, kinds: []kind{patch}, rival: true}
-	intruders   = setting{commits: 2, kinds: keyed, faults: 1, strangers: true}
-	allAtOnce   = setting{
-		commits: 1, kinds: append([]kind{bulk, rewrite}, keyed...), faults: 1, pageOrder: true, standby: true, sleeper: true,
-		lateCreates: true, rival: true, crashes: true, restarts: true, elections: true,
-	}
+	hotKey     = setting{commits: 4, faults: 1, crashes: true, staleListings: true}
+	manyNotes  = setting{commits: 4, bounded: true}
+	lateLoader = setting{commits: 3, sleeper: true, bounded: true}
+	lateLeader = setting{commits: 2, sleeper: true, faults: 1, restarts: true}
+	elections  = setting{commits: 2, sleeper: true, faults: 2, elections: true}
+	intruders  = setting{commits: 2, faults: 1, strangers: true}
+	allAtOnce  = setting{commits: 2, faults: 1, sleeper: true, bounded: true, staleListings: true, crashes: true, restarts: true, elections: true}
 )
 
 type rule int8
@@ -40,36 +28,26 @@ type rule int8
 const (
 	nothing rule = iota
 	noteBeforeScan
-	scanWaitsToSee
-	waitForStandby
-	noteToWatermark
-	watermarkAfterRename
-	bulkRestarts
-	checkFileNode
-	duplicateNeedsMajority
-	onlyDuplicateIDIsStored
-	uniqueIndexLast
+	notesCommitWithCursor
+	rememberOnlyCommitted
+	noteUntilRenamed
+	lastNoteBeforeFirstRead
 	readNotedKeys
 	deleteAbsentKeys
-	rereadWaitsToSee
-	holdToHighWatermark
-	mergeLaterChanges
-	mergeDontRetry
-	noteArrivals
-	arrivalVoidsRead
-	rangesOnlyInKeyOrder
-	notesCommitWithCursor
-	boundEndsGeneration
 	compareCursor
-	loadNamesTemporary
+	pageMustExist
+	cursorTellsOfRead
+	passWhatWasRead
+	holdLoads
+	duplicateNeedsMajority
+	onlyDuplicateIDIsStored
+	noTransactionWhileLoading
+	loadNamesStaging
 	loadNamesUUID
 	renameNamesItsOwn
 	renameNamesTheReplaced
 	dropOlderFirst
-	dropEveryOlder
 	replaceInOneStep
-	guardBeforeRename
-	watchTemporaryNames
 	rules
 )
 
@@ -87,9 +65,8 @@ func expect(t *testing.T, name string, in setting, without rule, want harm) {
 func TestNoOrderOfStepsDoesHarm(t *testing.T) {
 	t.Parallel()
 	for name, in := range map[string]setting{
-		"a hot key": hotKey, "moved rows": movedRows, "a late loader": lateLoader, "slow commits": slowCommits, "a standby": standby,
-		"table events": tableEvents, "a late leader": lateLeader, "elections": elections, "a unique value": uniqueValue, "intruders": intruders,
-		"all at once": allAtOnce,
+		"a hot key": hotKey, "many notes": manyNotes, "a late loader": lateLoader, "a late leader": lateLeader,
+		"elections": elections, "intruders": intruders, "all at once": allAtOnce,
 	} {
 		expect(t, name, in, nothing, none)
 	}
@@ -102,37 +79,27 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 		in   setting
 		harm harm
 	}{
-		noteBeforeScan:          {"lanes note before the scan", hotKey, wrongRow},
-		scanWaitsToSee:          {"the scan sees what lanes dropped", slowCommits, wrongRow},
-		waitForStandby:          {"so does a standby", standby, wrongRow},
-		noteToWatermark:         {"lanes note up to a watermark", movedRows, wrongRow},
-		watermarkAfterRename:    {"the watermark follows the rename", lateLoader, wrongRow},
-		bulkRestarts:            {"a change with no key starts a generation", tableEvents, wrongRow},
-		checkFileNode:           {"chunks check the file node", tableEvents, wrongRow},
-		duplicateNeedsMajority:  {"a duplicate needs its majority", elections, wrongRow},
-		onlyDuplicateIDIsStored: {"no other error counts as stored", elections, wrongRow},
-		uniqueIndexLast:         {"unique indexes come last", uniqueValue, falseDuplicate},
-		readNotedKeys:           {"noted keys are read again", movedRows, wrongRow},
-		deleteAbsentKeys:        {"a key that is gone is deleted", hotKey, wrongRow},
-		rereadWaitsToSee:        {"a re-read sees what its lane has passed", slowCommits, wrongRow},
-		holdToHighWatermark:     {"a re-read waits for its lane", hotKey, wrongRow},
-		mergeLaterChanges:       {"a re-read takes later changes", hotKey, wrongRow},
-		mergeDontRetry:          {"a re-read is not thrown away", hotKey, neverSettles},
-		noteArrivals:            {"a changed key is noted when live", hotKey, wrongRow},
-		arrivalVoidsRead:        {"a changed key voids its re-read", hotKey, wrongRow},
-		rangesOnlyInKeyOrder:    {"only key order notes by range", movedRows, wrongRow},
-		notesCommitWithCursor:   {"notes commit with the cursor", hotKey, wrongRow},
-		boundEndsGeneration:     {"the bound drops no note", lateLeader, wrongRow},
-		compareCursor:           {"a batch names its cursor", hotKey, wrongRow},
-		loadNamesTemporary:      {"a loader that wakes after the cutover has the temporary name", lateLoader, wrongRow},
-		loadNamesUUID:           {"a load names the UUID", lateLoader, lateLoad},
-		renameNamesItsOwn:       {"a rename names its collection", lateLeader, stuck},
-		renameNamesTheReplaced:  {"a rename names what it replaces", intruders, lostCollection},
-		dropOlderFirst:          {"older generations go first", lateLeader, stuck},
-		dropEveryOlder:          {"all of them, not just the last", allAtOnce, stuck},
-		replaceInOneStep:        {"the real name is never free", hotKey, openName},
-		guardBeforeRename:       {"the collection is closed before the rename", hotKey, openName},
-		watchTemporaryNames:     {"foreign writes are watched under temporary names", intruders, wrongRow},
+		noteBeforeScan:            {"lanes note before the scan", hotKey, wrongRow},
+		notesCommitWithCursor:     {"notes commit with the cursor", hotKey, wrongRow},
+		rememberOnlyCommitted:     {"a lane remembers only notes that have committed", hotKey, wrongRow},
+		noteUntilRenamed:          {"lanes note until the rename", hotKey, wrongRow},
+		lastNoteBeforeFirstRead:   {"no note follows the first re-read", hotKey, wrongRow},
+		readNotedKeys:             {"noted keys are read again", hotKey, wrongRow},
+		deleteAbsentKeys:          {"a key that is gone is deleted", hotKey, wrongRow},
+		compareCursor:             {"a re-read names its cursor", hotKey, wrongRow},
+		pageMustExist:             {"a re-read removes its page, or fails", hotKey, wrongRow},
+		cursorTellsOfRead:         {"the cursor tells how far ahead a re-read was", hotKey, unseenRow},
+		passWhatWasRead:           {"the copy ends once the lanes have passed that", hotKey, wrongRow},
+		holdLoads:                 {"a load waits for its lane", hotKey, unseenRow},
+		duplicateNeedsMajority:    {"a duplicate needs its majority", elections, wrongRow},
+		onlyDuplicateIDIsStored:   {"no other error counts as stored", elections, wrongRow},
+		noTransactionWhileLoading: {"no load goes to the collection that is to be replaced", hotKey, wrongRow},
+		loadNamesStaging:          {"a loader that wakes after the cutover has the staging name", lateLoader, wrongRow},
+		loadNamesUUID:             {"a load names the UUID", lateLoader, lateLoad},
+		renameNamesItsOwn:         {"a rename names its collection", lateLeader, stuck},
+		renameNamesTheReplaced:    {"a rename names what it replaces", intruders, lostCollection},
+		dropOlderFirst:            {"older generations go first", lateLeader, stuck},
+		replaceInOneStep:          {"the table's name is never free", hotKey, freeName},
 	}
 	for r := nothing + 1; r < rules; r++ {
 		if cases[r].harm == none {
@@ -140,11 +107,4 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 		}
 		expect(t, cases[r].name, cases[r].in, r, cases[r].harm)
 	}
-}
-
-func TestSomeTablesCannotBeLoadedThisWay(t *testing.T) {
-	t.Parallel()
-	expect(t, "every version", setting{commits: 1, kinds: []kind{put}, everyVersion: true}, nothing, lostVersion)
-	expect(t, "embedded children", setting{commits: 1, kinds: []kind{child}}, nothing, wrongRow)
-	expect(t, "a shard key outside the key", setting{commits: 1, kinds: []kind{put}, shardsByColumn: true}, nothing, wrongRow)
 }

@@ -39,16 +39,13 @@ func (s *search) outcome(h harm, n int32) outcome {
 func explore(in setting, without rule) outcome {
 	s, at := search{numbers: map[world]int32{}}, int32(0)
 	m := &model{setting: in, without: without, next: func(step string, w *world) { s.add(at, step, w) }}
-	first := world{generation: 1, real: collection{uuid: placeholder, guarded: true}}
-	first.log[0].task = 1
-	s.add(-1, "no row", &first)
-	for task := m.firstTask(); task < 2; task++ {
-		first.log[0] = commit{row: row{1, 1}, task: task}
-		s.add(-1, "a row", &first)
-	}
+	start := world{generation: 1, own: collection{uuid: first}}
+	s.add(-1, "no row", &start)
+	start.log[0].row = row{1, 1}
+	s.add(-1, "a row", &start)
 	for ; int(at) < len(s.worlds); at++ {
 		w := s.worlds[at]
-		if h := m.harmIn(&w); h != none {
+		if h := harmIn(&w); h != none {
 			return s.outcome(h, at)
 		}
 		m.steps(&w)
@@ -64,7 +61,7 @@ func (s *search) deadEnd() int32 {
 	ends := make([]bool, len(s.worlds))
 	var open []int32
 	for n := range s.worlds {
-		if ends[n] = s.worlds[n].stage == served || s.worlds[n].halted; ends[n] {
+		if ends[n] = s.worlds[n].step == served || s.worlds[n].halted; ends[n] {
 			open = append(open, int32(n))
 		}
 	}

@@ -13,11 +13,13 @@ func (m *model) keeps(r rule) bool { return m.without != r }
 func (m *model) steps(w *world) {
 	m.write(w)
 	m.lead(w)
+	m.land(w)
 	m.deliver(w)
 	m.load(w)
-	m.sleep(w)
-	m.replay(w)
-	m.readAgain(w)
+	if w.step < cutOver { // the seal refuses a lane's batches
+		m.replay(w)
+		m.readAgain(w)
+	}
 	if w.faults < m.faults {
 		m.fail(w)
 	}
@@ -32,308 +34,166 @@ func (m *model) step(w *world, name string, can bool, change func(w *world)) {
 	}
 }
 
-var kindNames = [...]string{"put", "patch", "remove", "arrive", "truncate or attach", "rewrite", "change a child"}
-
 func (m *model) write(w *world) {
-	m.step(w, "the primary shows a commit", w.visible < w.end, func(w *world) { w.visible++ })
-	m.step(w, "the standby replays", m.standby && w.replayed < w.end, func(w *world) { w.replayed++ })
-	if w.end == m.commits || w.stage >= cutOver {
-		return
+	old, n, can := w.log[w.end].row, w.end+2, w.end < m.commits && w.step < cutOver
+	add := func(name string, can bool, c commit) {
+		m.step(w, name, can, func(w *world) { w.end++; w.log[w.end] = c })
 	}
-	for _, k := range m.kinds {
-		for task := m.firstTask(); task < 2; task++ {
-			c, ok := commitOf(w, k, task)
-			m.step(w, kindNames[k], ok, func(w *world) {
-				w.end++
-				if w.log[w.end] = c; !m.showsLate {
-					w.visible = w.end
-				}
-			})
-		}
-	}
-}
-
-// firstTask is the first that the row can be in. In key order it stays in the second.
-func (m *model) firstTask() int8 {
-	if m.pageOrder {
-		return 0
-	}
-	return 1
-}
-
-func commitOf(w *world, k kind, task int8) (commit, bool) {
-	c, n := w.log[w.end], w.end+2
-	existed := c.row.exists()
-	c.kind, c.task = k, task
-	switch k {
-	case put, arrive:
-		c.row = row{n, n}
-		return c, k == put || !existed
-	case patch:
-		c.row.short = n
-	case remove:
-		c.row, c.task = row{}, 1
-	case child:
-		c.row.long = n
-	case rewrite, bulk:
-		if k == rewrite {
-			c.file++
-		} else if c.row = (row{n, n}); existed {
-			c.row = row{}
-		}
-		once := true // each costs a generation
-		for _, earlier := range w.log {
-			once = once && earlier.kind != bulk && earlier.kind != rewrite
-		}
-		return c, once
-	}
-	return c, existed
-}
-
-// snapshot is the last commit that a read sees.
-func (m *model) snapshot(w *world) int8 {
-	if m.standby {
-		return w.replayed
-	}
-	return w.visible
-}
-
-// shows reports whether reads are known to see a commit.
-func (m *model) shows(w *world, at int8, waits rule) bool {
-	if !m.keeps(waitForStandby) {
-		return w.visible >= at
-	}
-	return m.snapshot(w) >= at || !m.keeps(waits)
-}
-
-func (m *model) restart(w *world) {
-	w.generation++
-	w.stage, w.chunks, w.file, w.watermark = creating, [2]chunk{}, 0, 0
-}
-
-// dropOlder reports whether a generation is left to drop.
-func (m *model) dropOlder(w *world) (left bool) {
-	for g := int8(1); g < w.generation && m.keeps(dropOlderFirst); g++ {
-		if w.temporary[g].uuid == g && (g == w.generation-1 || m.keeps(dropEveryOlder)) {
-			left = true
-			m.step(w, "drop an older generation", w.stage == creating, func(w *world) { w.temporary[g] = collection{} })
-		}
-	}
-	return left
+	add("put", can, commit{put, row{n, n}})
+	add("patch", can && old.exists(), commit{patch, row{n, old.long}})
+	add("remove", can && old.exists(), commit{remove, row{}})
 }
 
 func (m *model) lead(w *world) {
 	g := w.generation
-	m.step(w, "a new generation", w.lane.spoiled && w.lane.generation == g, m.restart)
-	older := m.dropOlder(w)
-	m.step(w, "create", w.stage == creating && !older, func(w *world) {
-		w.temporary[g] = collection{uuid: g, guarded: m.keeps(guardBeforeRename)}
-		w.stage, w.file, w.replaces[g] = scanning, w.log[m.snapshot(w)].file, w.real.uuid
-		w.halted = w.halted || w.real.uuid == strangers
+	older := g > 1 && w.staging[g-1].uuid == g-1 && m.keeps(dropOlderFirst)
+	m.step(w, "drop the older generation", w.step == wiping && older, func(w *world) { w.staging[g-1] = collection{} })
+	m.step(w, "wipe, and make the staging collection", w.step == wiping && !older, func(w *world) {
+		w.own.doc, w.staging[g], w.replaces[g] = document{}, collection{uuid: g}, w.own.uuid
+		w.step, w.stage, w.halted = opening, loading, w.own.uuid == strangers
 	})
-	loaded := w.stage == scanning && w.chunks[0].stored && w.chunks[1].stored
-	m.step(w, "send the rename", loaded && !w.halted, func(w *world) {
-		if w.stage, w.sent[g] = renaming, true; !m.keeps(watermarkAfterRename) {
-			w.watermark = w.end
-		}
-		if !m.keeps(replaceInOneStep) {
-			w.real, w.replaces[g] = collection{}, 0
-		}
-	})
-	m.step(w, "see the rename, and take the watermark", w.stage == renaming && w.real.uuid == g, func(w *world) {
-		if w.stage = settling; m.keeps(watermarkAfterRename) && m.keeps(noteToWatermark) {
-			w.watermark = w.end
+	m.step(w, "a barrier", w.floor < w.stage, func(w *world) { w.floor = w.stage })
+	m.step(w, "open the gate", w.step == opening && (w.floor == loading || !m.keeps(noteBeforeScan)), func(w *world) { w.step = open })
+	m.step(w, "close the gate", w.step == open && w.stored, func(w *world) { w.step = closing })
+	read := !w.lane.noted || !m.keeps(readNotedKeys)
+	m.step(w, "find no notes", w.step == closing && w.floor == landed && read, func(w *world) { w.step = passing })
+	passed := w.lane.at >= w.lane.seen || !m.keeps(passWhatWasRead)
+	m.step(w, "remove the markers", w.step == passing && passed, func(w *world) {
+		if w.step = clean; w.own.doc.marked {
+			w.own.doc = document{}
 		}
 	})
-	isLive := w.lane.generation == g && w.lane.phase == live
-	m.step(w, "the rival is read again", w.stage >= settling && w.staleRival, func(w *world) { w.staleRival = false })
-	settled := !w.lane.noted && !w.staleRival
-	m.step(w, "build the unique index", w.stage == settling && isLive && (settled || !m.keeps(uniqueIndexLast)), func(w *world) {
-		if w.stage = indexed; w.staleRival && w.real.docs[0].short > 1 {
-			w.harm = falseDuplicate
+	m.step(w, "cut over", w.step == clean && w.lane.at == w.end && !w.halted, func(w *world) { w.step = cutOver })
+	m.step(w, "the application deletes the row", w.step == cutOver, func(w *world) { w.step, w.own.doc = served, document{} })
+}
+
+// land may come while the gate is open, which is what happens when the notes reach their bound.
+func (m *model) land(w *world) {
+	g := w.generation
+	due := w.stage == loading && (w.step == closing || w.step == open && m.bounded)
+	m.step(w, "send the rename", due && !w.sent[g] && !w.halted, func(w *world) {
+		if w.sent[g] = true; !m.keeps(replaceInOneStep) {
+			w.own, w.replaces[g] = collection{}, 0
 		}
 	})
-	drained := w.lane.at == w.end && !w.halted
-	m.step(w, "cut over", w.stage == indexed && isLive && settled && drained, func(w *world) { w.stage = cutOver })
-	m.step(w, "the application deletes the row", w.stage == cutOver, func(w *world) { w.stage, w.real.docs = served, [2]row{} })
+	m.step(w, "store that it is done", due && w.sent[g] && (w.own.uuid == g || !m.keeps(noteUntilRenamed)), func(w *world) { w.stage = renamed })
+	m.step(w, "hand the notes over", w.stage == renamed && (w.floor == renamed || !m.keeps(lastNoteBeforeFirstRead)), func(w *world) { w.stage = landed })
 }
 
 // deliver has a leader's commands arrive, at any time and any number of times.
 func (m *model) deliver(w *world) {
 	for g := int8(1); g <= w.generation; g++ {
-		from := w.temporary[g]
+		from := w.staging[g]
 		ours := from.uuid == g || from.uuid != 0 && !m.keeps(renameNamesItsOwn)
-		expected := w.real.uuid == w.replaces[g] || !m.keeps(renameNamesTheReplaced)
+		expected := w.own.uuid == w.replaces[g] || !m.keeps(renameNamesTheReplaced)
 		m.step(w, "the rename arrives", w.sent[g] && ours && expected, func(w *world) {
-			if w.real.uuid == strangers {
+			if w.own.uuid == strangers {
 				w.harm = lostCollection
 			}
-			w.real, w.temporary[g] = from, collection{}
-			w.real.unsure = false
+			w.own, w.staging[g] = collection{uuid: from.uuid, doc: from.doc}, collection{}
 		})
-		created := g < w.generation || w.stage > creating
-		m.step(w, "a late create", m.lateCreates && created && from.uuid == 0, func(w *world) {
-			w.temporary[g] = collection{uuid: remade, guarded: true}
-		})
+		created := g < w.generation || w.step > wiping
+		m.step(w, "a late create", m.restarts && created && from.uuid == 0, func(w *world) { w.staging[g].uuid = remade })
 	}
-}
-
-// mayScan says whether a task of the current generation may read. In key order, only the key's own range waits for it.
-func (m *model) mayScan(w *world, task int8) bool {
-	if w.stage < scanning {
-		return false
-	}
-	if task == 0 && (!m.pageOrder || !m.keeps(rangesOnlyInKeyOrder)) || !m.keeps(noteBeforeScan) {
-		return true
-	}
-	return w.lane.generation == w.generation && m.shows(w, w.lane.since, scanWaitsToSee)
 }
 
 func (m *model) load(w *world) {
-	if w.stage != scanning {
-		return
-	}
-	into, seen := w.temporary[w.generation], w.log[m.snapshot(w)]
-	m.step(w, "a majority has the document", into.unsure, func(w *world) { w.temporary[w.generation].unsure = false })
-	for task := range int8(2) {
-		c := w.chunks[task]
-		m.step(w, "read a chunk", !c.read && m.mayScan(w, task), func(w *world) {
-			if seen.file != w.file && m.keeps(checkFileNode) {
-				m.restart(w)
-				return
+	g := w.generation
+	now := read{g, w.end, w.log[w.end].row}
+	m.step(w, "read the chunk", w.step == open && !w.stored && w.chunk.generation == 0, func(w *world) { w.chunk = now })
+	m.step(w, "the sleeper reads", m.sleeper && w.step == open && w.sleeper.generation == 0 && now.row.exists(), func(w *world) { w.sleeper = now })
+	m.step(w, "a majority has the document", w.staging[g].unsure, func(w *world) { w.staging[g].unsure = false })
+	for i, r := range [2]read{w.chunk, w.sleeper} {
+		if r.generation == 0 || r.high > w.lane.at && m.keeps(holdLoads) {
+			continue
+		}
+		done := func(w *world, stored bool) {
+			if i == 0 && stored {
+				w.chunk, w.stored = read{}, true
 			}
-			if w.chunks[task].read = true; seen.task == task {
-				w.chunks[task].row = seen.row
+		}
+		m.step(w, "a plain insert arrives", true, func(w *world) { done(w, m.insert(w, r)) })
+		takes := r.generation == g && w.step == open && (w.stage > loading || !m.keeps(noTransactionWhileLoading))
+		m.step(w, "a load commits under the gate", takes, func(w *world) {
+			if doc := &w.own.doc; *doc == (document{}) {
+				doc.row = r.row
+			} else if doc.marked && doc.exists() && r.row.exists() {
+				*doc = document{row: row{doc.short, r.row.long}}
 			}
-			w.chunks[task].stored = !w.chunks[task].row.exists()
-			w.staleRival = w.staleRival || m.rival && task == 0 && seen.row.short == 1
-		})
-		m.step(w, "insert a chunk", c.read && !c.stored, func(w *world) {
-			duplicate := into.docs[m.shardOf(c.row)].exists()
-			m.insert(w, w.generation, c.row)
-			if !w.temporary[w.generation].unsure || duplicate && !m.keeps(duplicateNeedsMajority) {
-				w.chunks[task] = chunk{read: true, stored: true}
-			}
+			done(w, true)
 		})
 	}
 }
 
-func (m *model) insert(w *world, generation int8, r row) {
-	into := &w.temporary[generation]
+// insert reports whether the loader takes the row for stored.
+func (m *model) insert(w *world, r read) bool {
+	into := &w.staging[r.generation]
 	switch {
-	case into.uuid == generation:
-	case w.real.uuid == generation && !m.keeps(loadNamesTemporary):
-		if w.stage != served { // this loader sleeps until after the cutover
-			return
-		}
-		into = &w.real
+	case !r.row.exists():
+		return true
+	case into.uuid == r.generation:
+	case w.own.uuid == r.generation && w.step == served && !m.keeps(loadNamesStaging):
+		into = &w.own
 	case !m.keeps(loadNamesUUID):
 		w.harm = lateLoad
+		return false
 	default:
-		return
+		return false
 	}
-	if doc := &into.docs[m.shardOf(r)]; !doc.exists() {
-		*doc, into.unsure = r, m.elections
+	duplicate := into.doc.exists()
+	if !duplicate {
+		into.doc.row, into.unsure = r.row, m.elections
 	}
-}
-
-func (m *model) sleep(w *world) {
-	seen := w.log[m.snapshot(w)]
-	reads := m.sleeper && w.sleeper.generation == 0 && seen.row.exists() && m.mayScan(w, seen.task)
-	m.step(w, "the sleeper reads", reads, func(w *world) { w.sleeper.generation, w.sleeper.row = w.generation, seen.row })
-	m.step(w, "the sleeper's insert arrives", w.sleeper.generation != 0, func(w *world) { m.insert(w, w.sleeper.generation, w.sleeper.row) })
+	return !into.unsure || duplicate && !m.keeps(duplicateNeedsMajority)
 }
 
 func (m *model) replay(w *world) {
-	l := w.lane
-	m.step(w, "the lane begins to note", l.generation < w.generation, func(w *world) {
-		w.lane, w.reread = lane{generation: w.generation, at: l.at, since: l.at, phase: noting}, reread{}
-	})
-	passed := w.stage >= settling && l.generation == w.generation && l.at >= w.watermark
-	m.step(w, "the lane goes live", l.phase == noting && passed, func(w *world) { w.lane.phase, w.lane.since = live, 0 })
-	for from := range w.end { // any batch may come late, or again
-		accepted := from == l.at || from < l.at && l.phase == live && !m.keeps(compareCursor)
-		m.step(w, "a batch commits", accepted, func(w *world) {
-			w.lane.at = max(l.at, from+1)
-			m.pass(w, w.log[from+1])
+	for acted := w.floor; acted <= w.stage; acted++ {
+		m.step(w, "a batch commits", w.lane.at < w.end, func(w *world) {
+			w.lane.at++
+			if w.overtaken = w.reread.generation != 0; w.step > wiping {
+				m.apply(w, w.log[w.lane.at], acted)
+			}
 		})
-	}
-}
-
-func (m *model) pass(w *world, c commit) {
-	switch {
-	case w.lane.phase == waiting, c.kind == rewrite:
-	case c.kind == bulk:
-		if m.keeps(bulkRestarts) {
-			w.lane.phase, w.lane.spoiled, w.reread = waiting, true, reread{}
-		}
-	case w.lane.phase == noting:
-		if w.lane.noted = w.lane.noted || c.kind != child; m.everyVersion {
-			w.harm = lostVersion
-		}
-	default:
-		m.apply(w, c)
-		if w.reread.begun {
-			m.merge(w, c)
-		}
 	}
 }
 
 // apply does not ask whether the key is noted, so the notes need no index.
-func (m *model) apply(w *world, c commit) {
-	doc := &w.real.docs[m.shardOf(c.row)]
-	if old := &w.real.docs[m.shardOf(w.log[w.lane.at-1].row)]; old != doc { // the log names the shard that the row leaves
-		*doc, *old = *old, row{}
-	}
-	switch {
-	case c.kind == arrive:
-		w.lane.noted = w.lane.noted || m.keeps(noteArrivals)
-	case c.kind != patch:
-		*doc = c.row
+func (m *model) apply(w *world, c commit, acted stage) {
+	marking := w.step < clean
+	switch doc := &w.own.doc; {
+	case acted == loading:
+		w.lane.noted, w.remembered = w.lane.noted || !w.remembered, true
+	case c.kind == put:
+		*doc = document{row: c.row}
+	case c.kind == remove:
+		*doc = document{marked: marking}
 	case doc.exists():
 		doc.short = c.row.short
+	case !doc.marked && marking:
+		*doc = document{row{short: c.row.short}, true}
 	}
 }
 
-func (m *model) merge(w *world, c commit) {
-	switch r := &w.reread; {
-	case c.kind == arrive && m.keeps(arrivalVoidsRead):
-		*r = reread{}
-	case c.kind == patch && !m.keeps(mergeDontRetry):
-		*r = reread{}
-		w.wasted++
-	case !m.keeps(mergeLaterChanges):
-	case c.kind == patch || c.kind == arrive:
-		r.later.short = c.row.short
-	default:
-		r.later, r.whole = c.row, true
-	}
-}
-
+// readAgain writes what it has read at once, though that may be ahead of the cursor.
 func (m *model) readAgain(w *world) {
-	r := w.reread
-	if w.stage >= cutOver { // the seal refuses a lane's batches
-		return
+	r, listed := w.reread, w.lane.noted || m.staleListings
+	m.step(w, "read the noted key", w.stage == landed && listed && (r.generation == 0 || w.overtaken), func(w *world) {
+		w.reread, w.overtaken = read{w.generation, w.end, w.log[w.end].row}, false
+	})
+	accepted := (!w.overtaken || !m.keeps(compareCursor)) && (w.lane.noted && r.generation == w.generation || !m.keeps(pageMustExist))
+	for acted := w.floor; acted <= w.stage; acted++ {
+		m.step(w, "the re-read commits", r.generation != 0 && accepted, func(w *world) {
+			if w.lane.noted, w.reread, w.overtaken = false, (read{}), false; m.keeps(cursorTellsOfRead) {
+				w.lane.seen = max(w.lane.seen, r.high)
+			}
+			if r.row.exists() {
+				m.apply(w, commit{put, r.row}, acted)
+			} else if m.keeps(deleteAbsentKeys) {
+				m.apply(w, commit{kind: remove}, acted)
+			}
+		})
 	}
-	// A key may be on several pages of notes, so it is also read when it is right already.
-	m.step(w, "begin a re-read", w.lane.phase == live && !r.begun && m.keeps(readNotedKeys), func(w *world) {
-		w.reread = reread{begun: true, from: w.lane.at}
-	})
-	m.step(w, "forget the notes", w.lane.phase == live && !m.keeps(readNotedKeys), func(w *world) { w.lane.noted = false })
-	m.step(w, "the source answers", r.begun && !r.answered && m.shows(w, r.from, rereadWaitsToSee), func(w *world) {
-		w.reread.answered, w.reread.from, w.reread.high, w.reread.found = true, 0, w.end, w.log[m.snapshot(w)].row
-	})
-	m.step(w, "the re-read commits", r.answered && (w.lane.at >= r.high || !m.keeps(holdToHighWatermark)), func(w *world) {
-		if r.whole {
-			r.found = r.later
-		} else if r.later.exists() {
-			r.found.short = r.later.short
-		}
-		if r.found.exists() || m.keeps(deleteAbsentKeys) {
-			w.real.docs[m.shardOf(r.found)] = r.found
-		}
-		w.lane.noted, w.reread = false, reread{}
-	})
 }
 
 func (m *model) fail(before *world) {
@@ -341,26 +201,20 @@ func (m *model) fail(before *world) {
 	counted.faults++
 	w, g := &counted, before.generation
 	m.step(w, "the lane's owner dies", m.crashes, func(w *world) {
-		w.reread, w.lane.noted = reread{}, w.lane.noted && m.keeps(notesCommitWithCursor)
+		w.remembered, w.lane.noted = false, w.lane.noted && m.keeps(notesCommitWithCursor)
 	})
-	m.step(w, "the leader gives the generation up", m.restarts && w.stage < cutOver, m.restart)
-	m.step(w, "the notes reach their bound", m.restarts && w.lane.phase == noting, func(w *world) {
-		if w.lane.noted = false; m.keeps(boundEndsGeneration) {
-			w.lane.phase, w.lane.spoiled = waiting, true
-		}
+	m.step(w, "a batch fails after it has made its notes", m.crashes && w.stage == loading && w.lane.at < w.end, func(w *world) {
+		w.remembered = w.remembered || !m.keeps(rememberOnlyCommitted)
 	})
-	m.step(w, "an election rolls the document back", w.temporary[g].unsure, func(w *world) {
-		w.temporary[g].docs, w.temporary[g].unsure = [2]row{}, false
+	m.step(w, "a TRUNCATE or a recopy starts a generation", m.restarts && w.step < cutOver && g < mostGenerations, func(w *world) {
+		w.generation++
+		w.step, w.stage, w.floor, w.chunk, w.stored, w.lane.noted, w.remembered = wiping, unstaged, unstaged, read{}, false, false, false
 	})
-	for task, c := range w.chunks {
-		m.step(w, "an insert fails for another reason", m.elections && c.read && !c.stored, func(w *world) {
-			w.chunks[task] = chunk{read: !m.keeps(onlyDuplicateIDIsStored), stored: !m.keeps(onlyDuplicateIDIsStored)}
-		})
-	}
-	m.step(w, "a stranger writes under the temporary name", m.strangers && w.temporary[g].uuid == g, func(w *world) {
-		w.temporary[g].docs[0], w.halted = row{-1, -1}, m.keeps(watchTemporaryNames)
+	m.step(w, "an election rolls the document back", w.staging[g].unsure, func(w *world) { w.staging[g] = collection{uuid: g} })
+	m.step(w, "an insert fails for another reason", m.elections && w.chunk.generation != 0, func(w *world) {
+		w.chunk, w.stored = read{}, !m.keeps(onlyDuplicateIDIsStored)
 	})
-	m.step(w, "a stranger's collection takes the real name", m.strangers && w.real.uuid == placeholder, func(w *world) {
-		w.real, w.halted = collection{uuid: strangers}, true
+	m.step(w, "a stranger's collection takes the table's name", m.strangers && w.own.uuid == first, func(w *world) {
+		w.own, w.halted = collection{uuid: strangers}, true
 	})
 }

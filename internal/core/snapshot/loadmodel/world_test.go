@@ -1,5 +1,5 @@
-// Package loadmodel tries every order of the steps of a load under a temporary name, which replay never meets.
-// It follows one key and its lane. Other keys only make the leader wait longer, but for one rival for a unique value.
+// Package loadmodel tries every order of the steps of a staged load: see side.Stager.
+// It follows one key and its lane. Other keys only make the leader wait longer.
 package loadmodel
 
 // A row has a short column and a long one, which the log leaves out unless it changes.
@@ -11,114 +11,102 @@ func (r row) exists() bool { return r != row{} }
 type kind int8
 
 const (
-	put     kind = iota // an insert, or an update that logs every column
-	patch               // an update that logs only the short column
-	remove              // a delete, or a change of the key to another
-	arrive              // a change of another key to this one, which logs only the short column
-	bulk                // a TRUNCATE, or a partition that comes or goes: the log names no key
-	rewrite             // rows move to a new file, and the log has nothing
-	child               // an embedded row changes, which the log gives under another table
+	put    kind = iota // an insert, an update that logs every column, or a change of another key to this one
+	patch              // an update that logs only the short column
+	remove             // a delete, or a change of the key to another
 )
 
-// A commit also has the source's table as it left it.
+// A commit also has the row as it left it.
 type commit struct {
-	kind       kind
-	row        row
-	task, file int8 // task is the one whose pages or keys include the row
+	kind kind
+	row  row
 }
 
-type stage int8
+// A step is how far the leader has come with a generation.
+type step int8
 
 const (
-	creating stage = iota
-	scanning
-	renaming
-	settling
-	indexed
+	wiping step = iota
+	opening
+	open
+	closing
+	passing // no note is left, and the lane has yet to pass what it read
+	clean
 	cutOver
 	served // the application has deleted the row on the target
 )
 
-type phase int8
+// A stage is that of the table's stored record.
+type stage int8
 
 const (
-	waiting phase = iota
-	noting
-	live
+	unstaged stage = iota
+	loading
+	renamed
+	landed
 )
 
 // A lane is what commits with the cursor.
 type lane struct {
-	generation, at, since int8
-	phase                 phase
-	noted, spoiled        bool
+	at, seen int8
+	noted    bool
 }
 
-// A reread is in the memory of the lane's owner.
-type reread struct {
-	begun, answered bool
-	from, high      int8
-	found           row
-	// later has the columns that the lane has passed since the read began. If whole, it is all there is to the row.
-	later row
-	whole bool
+// A read is the row as a loader or a lane found it, at the commit high.
+type read struct {
+	generation, high int8
+	row              row
 }
 
-type chunk struct {
-	read, stored bool
-	row          row
+// A document is a row, a marker, or a stub, which is a marker with a short column.
+type document struct {
+	row
+	marked bool
 }
 
-// UUIDs. A generation's collection has the generation's number.
+// UUIDs. A generation's staging collection has the generation's number.
 const (
-	placeholder int8 = 10 + iota
-	remade           // by a late create or insert
+	first  int8 = 10 + iota
+	remade      // by a late create
 	strangers
 )
 
 type collection struct {
-	uuid    int8   // zero if the name is free
-	docs    [2]row // by shard
-	guarded bool
-	unsure  bool // the document is on no majority
+	uuid   int8 // zero if the name is free
+	doc    document
+	unsure bool // the document is on no majority
 }
 
-const (
-	mostCommits     = 4
-	mostGenerations = 3
-)
+const mostCommits, mostGenerations = 4, 2
 
 type world struct {
+	// The log gives no commit before reads see it.
 	log [mostCommits + 1]commit
-	// A commit is logged before the primary shows it, and a standby replays it in its own time.
-	end, visible, replayed int8
+	end int8
 
-	generation, file, watermark int8
-	stage                       stage
-	chunks                      [2]chunk
-	// replaces has the UUID that each generation's rename expects under the real name. Once sent, it may come at any time.
+	generation int8
+	step       step
+	// A transaction may act on any stage from floor, which is that of the latest barrier, to stage.
+	stage, floor stage
+	// replaces has the UUID that each generation's rename expects under the table's name. Once sent, it may come at any time.
 	replaces [mostGenerations + 1]int8
 	sent     [mostGenerations + 1]bool
 
-	// The sleeper is a loader that has lost its task. It reads once, and its insert may come at any time, and often.
-	sleeper struct {
-		generation int8
-		row        row
-	}
+	// The sleeper is a loader that has lost its task. It reads once, and its load may come at any time, and often.
+	chunk, sleeper read
+	stored         bool
 
-	lane   lane
-	reread reread
-	// wasted counts the reads that were thrown away with no crash or change of key to blame.
-	wasted int8
+	lane lane
+	// These are in the memory of the lane's owner. A re-read is overtaken once another batch has moved the cursor.
+	reread                read
+	remembered, overtaken bool
 
-	temporary [mostGenerations + 1]collection
-	real      collection
+	staging [mostGenerations + 1]collection
+	own     collection
 
-	// staleRival says that the copy has a noted row with the unique value which this key has taken since.
-	staleRival bool
-	// halted says that a stranger's doing is on record, and is the operator's to settle.
-	halted bool
 	faults int8
+	// halted says that a stranger's doing is the operator's to settle.
+	halted bool
 	harm   harm
 }
 
@@ -127,45 +115,35 @@ type harm int8
 const (
 	none harm = iota
 	wrongRow
-	lostVersion
+	unseenRow
 	lateLoad
-	openName
+	freeName
 	lostCollection
-	falseDuplicate
-	neverSettles
 	stuck
 )
 
 func (h harm) String() string {
 	return [...]string{
-		"no harm", "a wrong row", "a lost version", "a late load is stored", "the real name takes the application's writes",
-		"a stranger's collection is dropped", "an index meets a false duplicate", "a hot key never settles", "no way to a cutover",
+		"no harm", "a wrong row", "a row that no cursor tells of, which a restore of the source would strand", "a late load makes a collection",
+		"the table's name is free for the application's writes", "a stranger's collection is dropped", "no way to a cutover",
 	}[h]
 }
 
 // harmIn is what must never be true.
-func (m *model) harmIn(w *world) harm {
-	var want [2]row
-	if r := w.log[w.lane.at].row; w.stage != served {
-		want[m.shardOf(r)] = r
+func harmIn(w *world) harm {
+	want := w.log[w.lane.at].row
+	if w.step == served {
+		want = row{}
 	}
-	settled := w.lane.generation == w.generation && w.lane.phase == live && !w.lane.noted
 	switch {
 	case w.harm != none || w.halted:
 		return w.harm
-	case w.stage < cutOver && !w.real.guarded:
-		return openName
-	case (settled || w.stage >= cutOver) && w.real.docs != want:
+	case w.own.uuid == 0:
+		return freeName
+	case w.own.doc.short > max(w.lane.at, w.lane.seen)+1:
+		return unseenRow
+	case w.step >= clean && w.own.doc != document{row: want}:
 		return wrongRow
-	case w.wasted > 0 && w.wasted == m.commits-1: // one write noted the key, and each other has cost a read
-		return neverSettles
 	}
 	return none
-}
-
-func (m *model) shardOf(r row) int8 {
-	if m.shardsByColumn {
-		return r.short % 2
-	}
-	return 0
 }
