@@ -31,8 +31,6 @@ type Database struct {
 	SettledID string
 	// OwnSessions matches the ids of the sessions whose writes are left out.
 	OwnSessions bson.D
-	// Staging, if set, starts the names of the collections that take plain inserts. No session tells those from others.
-	Staging string
 	// SkippedFor is raised to each commit for which a change is left out, as side.Skipper has it.
 	SkippedFor *atomic.Uint64
 

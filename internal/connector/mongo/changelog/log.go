@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"maps"
 	"math"
-	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -163,12 +162,8 @@ func (d *Database) logQuery(fields bson.D) changestream.Query {
 	// move it to the oplog scan, where it costs time for each table.
 	wanted := call.Doc("operationType", 1, "collection", call.Doc("$ifNull", bson.A{"$ns.coll", ""}), "to", 1, "documentKey", 1)
 	wanted = append(wanted, fields...)
-	others := call.Doc("lsid.id", call.Doc("$not", d.OwnSessions))
-	if d.Staging != "" { // The server then passes over the loads before it makes events of them.
-		others = append(others, call.Doc("ns.coll", call.Doc("$not", bson.Regex{Pattern: "^" + regexp.QuoteMeta(d.Staging)}))...)
-	}
 	return d.query(
-		call.Doc("$match", others),
+		call.Doc("$match", call.Doc("lsid.id", call.Doc("$not", d.OwnSessions))),
 		// The drop of a view, which has no UUID, removes no document.
 		call.Doc("$match", call.Doc("$or", bson.A{call.Doc("operationType", call.Doc("$ne", "drop")), call.Doc("collectionUUID", call.Doc("$exists", true))})),
 		call.Doc("$project", wanted),

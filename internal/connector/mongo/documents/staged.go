@@ -10,6 +10,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/x/bsonx/bsoncore"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
+	"github.com/tidemark/tidemark/internal/connector/mongo/session"
 )
 
 // ErrOtherCollection says that a name no longer has the collection that a write was for.
@@ -26,18 +27,20 @@ func (c *Collection) Named(name string) *Collection {
 
 // InsertPlainly sends the command outside any transaction, to the collection with this UUID alone, and waits for a majority.
 // It counts the rows whose _id was taken. A row that MongoDB cannot hold gives a *Fault, though others may have been stored.
-func (c *Collection) InsertPlainly(ctx context.Context, in Insertion, id bson.Binary) (taken int, err error) {
+func (c *Collection) InsertPlainly(ctx context.Context, sessions *session.Pool, in Insertion, id bson.Binary) (taken int, err error) {
 	if len(in.Entries) == 0 {
 		return 0, nil
 	}
 	fields := (*in.command)[:len(*in.command)-1]
 	fields = bsoncore.AppendDocumentElement(bsoncore.AppendBinaryElement(fields, "collectionUUID", id.Subtype, id.Data), "writeConcern", durably)
-	var reply bson.Raw
-	err = call.Limited(ctx, func(ctx context.Context) (err error) {
-		reply, err = c.Database().RunCommand(ctx, c.withBypass(ctx, CloseDocument(fields, 0), false)).Raw()
-		return err
+	err = call.Limited(ctx, func(ctx context.Context) error {
+		return sessions.Plainly(ctx, func(ctx context.Context, number int64) error {
+			command := CloseDocument(bsoncore.AppendInt64Element(fields, "txnNumber", number), 0)
+			reply, err := c.Database().RunCommand(ctx, c.withBypass(ctx, command, false)).Raw()
+			taken, err = outcomeOf(reply, err, len(in.Entries))
+			return err
+		})
 	})
-	taken, err = outcomeOf(reply, err, len(in.Entries))
 	if i, ok := blamed(err, len(in.Entries)); ok {
 		return 0, c.fault(in.Entries[i].Key, asWriteError(err))
 	}

@@ -16,8 +16,6 @@ func (s *Reader) OpenLog(ctx context.Context, request side.LogRequest) (side.Log
 	d, replays := s.LogDatabase(), request.Farthest != nil
 	if d.Unbroken = s.requireWhole; replays {
 		d.Unbroken = s.RequireLastMoves
-	} else if len(s.Config.Placement.Staged) > 0 {
-		d.Staging = s.StagingPrefix()
 	}
 	// The log is opened first, so that the shards work on its first replies during the check.
 	log, failure := d.Open(ctx, request)

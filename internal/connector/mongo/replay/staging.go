@@ -249,7 +249,7 @@ func (l *loader) admit(v *store.View) error {
 
 // storeStaged fails if the staging collection is gone, but not before it has found out where the next try must go.
 func (l *loader) storeStaged(ctx context.Context, part part) error {
-	taken, err := l.into.InsertPlainly(ctx, part.Insertion, l.staging.UUID)
+	taken, err := l.into.InsertPlainly(ctx, l.side.Sessions, part.Insertion, l.staging.UUID)
 	if errors.Is(err, documents.ErrOtherCollection) {
 		v, failure := l.side.RecentView(ctx, func(*store.View) bool { return false })
 		if failure == nil {

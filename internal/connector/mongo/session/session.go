@@ -57,6 +57,7 @@ type Pool struct {
 	// open counts the transactions, for Wait.
 	open  *semaphore.Weighted
 	watch watch
+	plain plainSessions
 }
 
 // NewPool returns the pool of a database, given the collection of it that lies on the most shards.
