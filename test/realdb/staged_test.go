@@ -2,6 +2,7 @@ package realdb
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -71,7 +72,13 @@ func TestStagedCopyOutlastsWritesKillsAndChanges(t *testing.T) {
 func TestStagedCopyIsAbortedAndThenMadeOnAReplicaSet(t *testing.T) {
 	m := prepare(t, setup{file: "max_rate: 50kB\n", schema: stagedTable("acct") + "CREATE UNIQUE INDEX ON acct (bal) WHERE bal > 0; UPDATE acct SET bal = id"})
 	m.startStaged("acct")
+	// The source loses values that only the staging collection still has.
+	m.cli.Must("pause")
+	m.sql("UPDATE acct SET old = 'new'")
 	m.cli.Must("abort")
+	if kept := m.cli.Must("kept"); !strings.Contains(kept, `"old":"old"`) {
+		t.Fatalf("the abort has kept %.300s", kept)
+	}
 	if left := m.collectionsLike("staged"); len(left) > 0 {
 		t.Fatalf("the abort has left %q", left)
 	}

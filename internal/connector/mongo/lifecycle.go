@@ -215,7 +215,10 @@ func (s *Side) Retire(ctx context.Context, live bool) error {
 	if err := errors.Join(s.LiftForgotten(ctx), s.shutOut(ctx), s.AwaitMaking(ctx)); err != nil {
 		return err
 	}
-	// No rename may follow the end, which notes each collection's UUID.
+	// What has been staged goes the way of any copy. No rename may follow the end, which notes each collection's UUID.
+	if _, err := s.RenameStaged(ctx, s.Config.Tables); err != nil {
+		return err
+	}
 	if err := s.DropAllStaging(ctx); err != nil {
 		return err
 	}

@@ -90,9 +90,9 @@ func stagedTableLands(t *testing.T, c *mongotest.Cluster) {
 	f.okay(f.admin.RunCommand(f.ctx, store.Doc("createIndexes", f.table.Collection, "indexes", bson.A{store.Doc("name", "theirs", "key", store.Doc("note", 1))})).Raw())
 	f.okay(f.admin.RunCommand(f.ctx, shape.Rules(f.table.Collection, store.Doc("unheard", store.Doc("$exists", false)))).Raw())
 
-	closed := make(chan error, 1)
+	closed, leader := make(chan error, 1), f.open()
 	go func() {
-		closed <- f.open().MoveGates(f.ctx, 0, f.config.Tables, side.Gate{Generation: 1, Step: side.GateClosed})
+		closed <- leader.MoveGates(f.ctx, 0, f.config.Tables, side.Gate{Generation: 1, Step: side.GateClosed})
 	}()
 	late := f.loadOf(source[7])
 	source = slices.Concat(manyAccounts(40, 1), source[40:rows-1])
@@ -171,6 +171,7 @@ func stagingIsGivenUp(t *testing.T, c *mongotest.Cluster) {
 	f.ok(f.admin.Collection(f.stagingNames()[0]).Drop(f.ctx))
 	wantHalt(f.side.BoundNotes(f.ctx, f.config.Tables))
 	wantHalt(move(2, side.GateClosed))
+	f.ok(f.side.Land(f.ctx, f.config.Tables)) // as the recopy does first
 
 	f.ok(move(3, side.GateWiped, side.GateOpen))
 	guards, filter := f.side.Guards.On(0)
@@ -191,7 +192,11 @@ func stagingIsGivenUp(t *testing.T, c *mongotest.Cluster) {
 
 	f.ok(move(5, side.GateWiped, side.GateOpen))
 	f.require(len(f.stagingNames()) == 1, "the table is not staged again")
+	load.Generation = 5
+	f.okay(f.side.Load(f.ctx, load))
 	f.ok(f.side.Retire(f.ctx, false))
 	catalog, err := f.side.Catalog(f.ctx)
 	f.require(err == nil && len(f.stagingNames()) == 0 && catalog[f.side.NotesName()].Name == "", "an abort has left %q: %v", slices.Sorted(maps.Keys(catalog)), err)
+	kept, err := f.admin.Collection(shape.AbortedShelf.Holding(catalog, f.table.Collection)[0].Name).CountDocuments(f.ctx, store.Doc())
+	f.require(err == nil && kept == 5, "an abort has kept %d rows of the copy: %v", kept, err)
 }

@@ -19,6 +19,16 @@ type Stager interface {
 	Notes(ctx context.Context, lane Lane, t *record.Table, most int) (Notes, error)
 	// BoundNotes lands those of the tables that have more notes than their placement allows. Their copy goes on.
 	BoundNotes(ctx context.Context, tables []*record.Table) error
+	// Land lands each of the tables that still can.
+	Land(ctx context.Context, tables []*record.Table) error
+}
+
+// Land has the side's scans show all that has been loaded of some tables. Whoever may destroy their rows reads them only after it.
+func (s Side) Land(ctx context.Context, tables ...*record.Table) error {
+	if s.As.Arranger == nil {
+		return nil
+	}
+	return s.As.Arranger.Land(ctx, tables)
 }
 
 // Notes are keys of one table and lane whose stored rows may be out of date.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
+	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -219,6 +221,38 @@ func (s *Receiver) BoundNotes(ctx context.Context, tables []*record.Table) error
 		}
 	}
 	return s.land(ctx, tables, due)
+}
+
+// Land implements side.Stager.
+func (s *Receiver) Land(ctx context.Context, tables []*record.Table) error {
+	renamed, err := s.RenameStaged(ctx, tables)
+	if err != nil {
+		return err
+	}
+	return s.land(ctx, tables, renamed)
+}
+
+// RenameStaged returns the records of the staging collections that it has given their tables' names. It passes over those that can never have them.
+func (s *Receiver) RenameStaged(ctx context.Context, tables []*record.Table) (renamed []store.Staging, _ error) {
+	if tables = s.mayBeStaged(tables); len(tables) == 0 {
+		return nil, nil
+	}
+	staged, err := s.stagingsOf(ctx, tables, func(g store.Staging) bool { return g.Stage == store.Loading })
+	if err != nil {
+		return nil, err
+	}
+	var mu sync.Mutex
+	err = store.InParallel(ctx, staged, func(ctx context.Context, g store.Staging) error {
+		err := s.shaper.RenameStaging(ctx, s.collectionOf(tables, g), g)
+		if _, lasts := errors.AsType[*side.MigrationError](err); lasts || errors.Is(err, shape.ErrDroppedInCopy) || errors.Is(err, store.ErrGateMoved) {
+			return nil
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		renamed = append(renamed, g)
+		return err
+	})
+	return renamed, err
 }
 
 // aim sends a load to its table's staging collection, if there is one. Nothing but that collection's UUID need refuse it.

@@ -2,6 +2,7 @@ package shape
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"regexp"
@@ -24,6 +25,9 @@ import (
 
 // codeCommandFailed is how MongoDB refuses a rename to a name that has zones.
 const codeCommandFailed = 125
+
+// ErrDroppedInCopy says that a staging collection has nothing left to replace.
+var ErrDroppedInCopy = errors.New("it has been dropped during its copy")
 
 // CreateStaging makes a staging collection for each of the tables that can have one, and returns their records.
 func (s *Shaper) CreateStaging(ctx context.Context, tables []*record.Table, generation int64) ([]store.Staging, error) {
@@ -108,7 +112,7 @@ func (s *Shaper) HasRenamed(ctx context.Context, c *store.Collection, g store.St
 	case own != nil && own.Equal(g.UUID):
 		return true, nil
 	case own == nil || !own.Equal(g.Replaces): // the log shows that, and the table is copied again
-		return false, fmt.Errorf("collection %q has been dropped during its copy", c.Name())
+		return false, fmt.Errorf("collection %q: %w", c.Name(), ErrDroppedInCopy)
 	case staging != nil && staging.Equal(g.UUID):
 		return false, nil
 	}

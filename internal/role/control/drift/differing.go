@@ -50,6 +50,9 @@ type place struct {
 // It then fails if one that would be deleted has excluded columns, which cannot be kept.
 func (k *Keeper) KeepDiffering(ctx context.Context, now schedule.Situation, t *record.Table, scrutiny plan.Scrutiny, pace Pace, mark *Bookmark) error {
 	keep, err := k.beginKeeping(ctx, now, true)
+	if err == nil {
+		err = now.Direction.Standby.Land(ctx, t)
+	}
 	if err != nil {
 		return err
 	}

@@ -90,6 +90,9 @@ func (k *Keeper) KeepDrifted(ctx context.Context, now schedule.Situation, wanted
 
 // KeepTable keeps all the standby's rows of a small table, or fails having kept none.
 func (k *Keeper) KeepTable(ctx context.Context, now schedule.Situation, t *record.Table) error {
+	if err := now.Direction.Standby.Land(ctx, t); err != nil {
+		return err
+	}
 	var entries []side.Entry
 	for chunk, bytes := (side.Chunk{}), 0; !chunk.Last; {
 		var err error

@@ -116,6 +116,9 @@ func (f *Follower) compareCopy(ctx context.Context, now schedule.Situation, s ca
 	}
 	ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
 	defer cancel()
+	if err := now.Sides.Target.Land(ctx, tables...); err != nil {
+		return err
+	}
 	sizes, err := now.Sides.Target.Sizes(ctx)
 	if err != nil {
 		return err
