@@ -118,8 +118,9 @@ func (l *lane) commitNotes(ctx context.Context, changes []side.Change, taken []s
 	by.notes = taken
 	_, err := by.commitWithout(ctx, writes, l.cursor.Position, func(rows []side.Rejection) error { return l.feed.giveUp(ctx, rows) })
 	if l.committed = last; errors.Is(err, side.ErrTooLarge) && len(writes) > 1 {
-		for _, notes := range taken {
-			l.rereadingOf(notes.Table).most = max(len(writes)/len(taken)/2, 1)
+		for i, notes := range taken {
+			r := l.rereadingOf(notes.Table)
+			r.most, r.restsUntil = max(min(r.most, len(writes))/2, 1), time.Now().Add(time.Duration(i)*idleInterval)
 		}
 		return nil
 	}

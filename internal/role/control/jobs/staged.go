@@ -12,8 +12,8 @@ import (
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
-// A count of the notes reads them all. So the next comes countRest times as long afterwards as it took, and at least leastCountGap.
-const countRest, leastCountGap = 20, time.Second
+// A count of the notes reads them all. So the next comes countRest times as long afterwards as it took, and at least countGap.
+const countRest, countGap = 20, time.Second
 
 // whileBounding keeps the notes of a copy's staged tables within their bounds until await returns.
 func (r *Runner) whileBounding(ctx context.Context, now schedule.Situation, job plan.Job, await func(context.Context) error) error {
@@ -27,17 +27,21 @@ func (r *Runner) whileBounding(ctx context.Context, now schedule.Situation, job 
 		defer stop()
 		return await(ctx)
 	})
-	group.Go(func() error {
-		for gap := leastCountGap; retry.Sleep(bounding, gap) == nil; {
+	group.Go(func() (halt error) {
+		due := time.Now().Add(countGap)
+		_ = retry.Fixed(countGap).Until(bounding, func() (bool, error) {
 			began := time.Now()
-			// The loads report an outage.
-			if err := stager.BoundNotes(bounding, r.term.TablesOf(now, job)); err != nil && side.Classify(err) != side.Passing {
-				return plan.Blame(err, false, 0)
-			} else if err == nil {
-				gap = max(countRest*time.Since(began), leastCountGap)
+			if began.Before(due) {
+				return false, nil
 			}
-		}
-		return nil
+			if err := stager.BoundNotes(bounding, r.term.TablesOf(now, job)); err == nil {
+				due = began.Add(countRest * time.Since(began))
+			} else if side.Classify(err) != side.Passing { // the loads report an outage
+				halt = plan.Blame(err, false, 0)
+			}
+			return halt != nil, nil
+		})
+		return halt
 	})
 	return group.Wait()
 }
