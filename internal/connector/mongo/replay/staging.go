@@ -237,7 +237,7 @@ func (s *Receiver) RenameStaged(ctx context.Context, tables []*record.Table) (re
 	if tables = s.mayBeStaged(tables); len(tables) == 0 {
 		return nil, nil
 	}
-	staged, err := s.stagingsOf(ctx, tables, func(g store.Staging) bool { return g.Stage == store.Loading })
+	staged, err := s.stagingsOf(ctx, tables, func(g store.Staging) bool { return g.Stage != store.Landed })
 	if err != nil {
 		return nil, err
 	}

@@ -74,15 +74,18 @@ func (s *Shaper) createStaging(ctx context.Context, c *store.Collection, generat
 	if !placement.MayStage(c.Table) || c.Place.Loose || len(c.Misspellings()) > 0 {
 		return none, nil
 	}
-	plain, err := s.CatalogOf(ctx, store.Doc("name", c.Name(), "type", "collection", "options", store.Doc()))
-	if err != nil || len(plain) == 0 {
+	own, _, others, err := s.optionsOf(ctx, c)
+	if err != nil || own == nil || others {
+		return none, err
+	}
+	if judged, err := s.judgesLoads(ctx, c); judged || err != nil {
 		return none, err
 	}
 	built, err := s.BuiltIndexes(ctx, c)
 	if err != nil || slices.ContainsFunc(built, func(b BuiltIndex) bool { return b.Name != "_id_" && (b.Name == "" || b.Name != shardIndexName(c)) }) {
 		return none, err
 	}
-	g := store.Staging{Table: c.Table.Name, Generation: generation, Stage: store.Loading, Replaces: plain[c.Name()].Info.UUID}
+	g := store.Staging{Table: c.Table.Name, Generation: generation, Stage: store.Loading, Replaces: *own}
 	name := s.StagingPrefix() + g.Label()
 	if err := s.createCollection(ctx, name, shardKeyFor(c)); err != nil {
 		return none, fmt.Errorf("table %q: %w", g.Table, err)
@@ -96,6 +99,16 @@ func (s *Shaper) createStaging(ctx context.Context, c *store.Collection, generat
 	}
 	g.UUID = *id
 	return g, nil
+}
+
+// judgesLoads reports whether a collection has a validator that loads do not bypass.
+func (s *Shaper) judgesLoads(ctx context.Context, c *store.Collection) (bool, error) {
+	catalog, err := s.CatalogOf(ctx, store.Doc("name", c.Name()))
+	if title, ours := catalog[c.Name()].OwnValidator(); err != nil || ours && title == "" {
+		return false, err
+	}
+	v, err := s.ViewOf(ctx, store.Scope{})
+	return err == nil && !c.Bypassed(v.Bypassing(ctx)), err
 }
 
 // HasRenamed reports whether a staging collection has the table's name. It fails if that can no longer come about.
@@ -163,20 +176,29 @@ func (s *Shaper) carryOver(ctx context.Context, c *store.Collection, name string
 	if err := s.carryIndexes(ctx, c, shardKeyFor(c), name, store.Doc("collectionUUID", id)...); err != nil {
 		return err
 	}
-	listed, err := s.DB.ListCollectionSpecifications(ctx, store.Doc("name", c.Name()))
-	if err != nil || len(listed) == 0 {
-		return err
-	}
-	var options bson.D
-	for _, option := range []string{"validator", "validationLevel", "validationAction", "changeStreamPreAndPostImages"} {
-		if value := listed[0].Options.Lookup(option); !value.IsZero() {
-			options = append(options, bson.E{Key: option, Value: value})
-		}
-	}
-	if options != nil {
+	_, options, _, err := s.optionsOf(ctx, c)
+	if err == nil && options != nil {
 		_, err = store.Durably(ctx, s.DB, append(store.Doc("collMod", name, "collectionUUID", id), options...))
 	}
 	return err
+}
+
+// optionsOf returns a collection's UUID, or nil if there is none, and the options that can be given to another later. It says whether it has others.
+func (s *Shaper) optionsOf(ctx context.Context, c *store.Collection) (id *bson.Binary, carried bson.D, others bool, _ error) {
+	listed, err := s.DB.ListCollectionSpecifications(ctx, store.Doc("name", c.Name()))
+	if err != nil || len(listed) == 0 {
+		return nil, nil, false, err
+	}
+	options, err := listed[0].Options.Elements()
+	for _, option := range options {
+		switch option.Key() {
+		case "validator", "validationLevel", "validationAction", "changeStreamPreAndPostImages":
+			carried = append(carried, bson.E{Key: option.Key(), Value: option.Value()})
+		default:
+			others = true
+		}
+	}
+	return listed[0].UUID, carried, others, err
 }
 
 // DropStagingBefore drops the staging collections that some tables have from earlier generations.

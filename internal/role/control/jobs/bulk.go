@@ -64,13 +64,15 @@ func (r *Runner) copy(ctx context.Context, now schedule.Situation, job plan.Job,
 		return settle(ctx, now, steps)
 	})
 	if err == nil {
-		err = r.copyInBatches(ctx, now, job, later, steps)
+		err = r.whileLanding(ctx, now, job, func(ctx context.Context) error {
+			if err := r.copyInBatches(ctx, now, job, later, steps); err != nil {
+				return err
+			}
+			steps.Delegate()
+			return r.awaitTasks(ctx, job)
+		})
 	}
 	if err != nil {
-		return err
-	}
-	steps.Delegate()
-	if err := r.whileBounding(ctx, now, job, func(ctx context.Context) error { return r.awaitTasks(ctx, job) }); err != nil {
 		return err
 	}
 	steps.Begin(awaitingCatalog)

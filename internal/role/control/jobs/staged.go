@@ -2,44 +2,56 @@ package jobs
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
-// A count of the notes reads them all. So the next comes countRest times as long afterwards as it took, and at least countGap.
-const countRest, countGap = 20, time.Second
+const (
+	// landingGap is the time between two looks at the staged tables. Those that land at one look share their barriers.
+	landingGap = time.Second
+	// A count of the notes reads them all, so the next comes countRest times as long afterwards as it took.
+	countRest = 20
+)
 
-// whileBounding keeps the notes of a copy's staged tables within their bounds until await returns.
-func (r *Runner) whileBounding(ctx context.Context, now schedule.Situation, job plan.Job, await func(context.Context) error) error {
+// whileLanding runs a copy's loads. Meanwhile it lands each staged table that is loaded, or has too many notes, so that its keys are read again beside the others' loads.
+func (r *Runner) whileLanding(ctx context.Context, now schedule.Situation, job plan.Job, load func(context.Context) error) error {
 	stager := now.Direction.Standby.As.Arranger
-	if stager == nil || len(now.Sides.Placement.Staged) == 0 {
-		return await(ctx)
+	staged := slices.DeleteFunc(slices.Clone(r.term.TablesOf(now, job)), func(t *record.Table) bool { return now.Sides.Placement.Staged[t.Name] == 0 })
+	if stager == nil || len(staged) == 0 {
+		return load(ctx)
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	bounding, stop := context.WithCancel(ctx)
+	loading, stop := context.WithCancel(ctx)
 	group.Go(func() error {
 		defer stop()
-		return await(ctx)
+		return load(ctx)
 	})
 	group.Go(func() (halt error) {
-		due := time.Now().Add(countGap)
-		_ = retry.Fixed(countGap).Until(bounding, func() (bool, error) {
-			began := time.Now()
-			if began.Before(due) {
-				return false, nil
+		var nextCount time.Time
+		// A landing that is under way when the loads end is not cut off.
+		_ = retry.Fixed(landingGap).Until(loading, func() (bool, error) {
+			loaded := slices.DeleteFunc(slices.Clone(staged), func(t *record.Table) bool { return !r.term.Board.DoneWith(job.ID, map[string]bool{t.Name: true}) })
+			err := stager.Land(ctx, loaded)
+			if err == nil {
+				staged = slices.DeleteFunc(staged, func(t *record.Table) bool { return slices.Contains(loaded, t) })
 			}
-			if err := stager.BoundNotes(bounding, r.term.TablesOf(now, job)); err == nil {
-				due = began.Add(countRest * time.Since(began))
-			} else if side.Classify(err) != side.Passing { // the loads report an outage
+			if began := time.Now(); err == nil && len(staged) > 0 && began.After(nextCount) {
+				if err = stager.BoundNotes(loading, staged); err == nil {
+					nextCount = began.Add(countRest * time.Since(began))
+				}
+			}
+			if err != nil && side.Classify(err) != side.Passing { // the loads report an outage
 				halt = plan.Blame(err, false, 0)
 			}
-			return halt != nil, nil
+			return halt != nil || len(staged) == 0, nil
 		})
 		return halt
 	})
