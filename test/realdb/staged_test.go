@@ -90,3 +90,19 @@ func TestStagedCopyIsAbortedAndThenMadeOnAReplicaSet(t *testing.T) {
 	m.wantNoCopyAgain()
 	m.prove()
 }
+
+func TestZoneThatRefusesAStagedTableHasAWayOn(t *testing.T) {
+	m := prepare(t, setup{mongo: sharded, file: "max_rate: 50kB\n", schema: stagedTable("acct")})
+	m.startStaged("acct")
+	admin, zone := m.mongo.Admin.Database("admin"), m.mongo.Sets[0].Name
+	m.ok(admin.RunCommand(t.Context(), bson.D{{Key: "addShardToZone", Value: zone}, {Key: "zone", Value: zone}}).Err())
+	m.ok(admin.RunCommand(t.Context(), bson.D{
+		{Key: "updateZoneKeyRange", Value: m.target.Name + ".acct"},
+		{Key: "min", Value: bson.M{"_id": bson.MinKey{}}}, {Key: "max", Value: bson.M{"_id": int64(-1 << 62)}}, {Key: "zone", Value: zone},
+	}).Err())
+	m.unthrottle()
+	m.awaitBlocker("tidemark recopy acct")
+	m.cli.Must("recopy", "acct")
+	m.cutover()
+	m.wantDocuments(1000, "acct", bson.M{"old": "old"})
+}

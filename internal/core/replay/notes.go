@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -14,8 +16,8 @@ import (
 // read between two commits and may be ahead of the cursor. Nothing relies on the table until the lane has passed what it read.
 
 const (
-	// One commit has at most mostNotes keys, so that the log's changes do not wait long for it. A table's first has firstNotes.
-	mostNotes, firstNotes = 1000, 64
+	// One commit writes at most mostNotes rows and settles mostSettled keys, so that the log's changes do not wait long for it. A table's first has firstNotes.
+	mostNotes, mostSettled, firstNotes = 1000, 4000, 128
 	// It should be about noteBatches times the size of a batch, and a read is given up at noteRoom times that.
 	noteBatches, noteRoom = 2, 4
 	// notePatience is how long a lane first waits for a read. The table may be locked, and the lane has others to replay.
@@ -38,10 +40,10 @@ func (l *lane) reread(ctx context.Context) (more bool, err error) {
 	}
 	var writes []side.Change
 	var taken []side.Notes
-	room := noteBatches * l.queue.batchBytes
+	room, settled := noteBatches*l.queue.batchBytes, 0
 	for _, t := range stager.Landed() {
 		r := l.rereadingOf(t)
-		if time.Now().Before(r.restsUntil) || room <= 0 || len(writes) >= mostNotes {
+		if time.Now().Before(r.restsUntil) || room <= 0 || len(writes) >= mostNotes || settled >= mostSettled {
 			continue
 		}
 		began := time.Now()
@@ -61,7 +63,8 @@ func (l *lane) reread(ctx context.Context) (more bool, err error) {
 				bytes += rows[i].Weight()
 			}
 			r.most, r.patience = max(min(noteBatches*l.queue.batchBytes*len(rows)/bytes, 2*noteRoom*r.most, mostNotes), 1), notePatience
-			writes, taken, room = append(writes, rows...), append(taken, notes), room-bytes
+			settled += len(rows)
+			writes, taken, room = append(writes, l.unlessStored(ctx, t, rows)...), append(taken, notes), room-bytes
 		}
 	}
 	if len(taken) == 0 {
@@ -106,6 +109,32 @@ func (l *lane) readNotes(ctx context.Context, t *record.Table, r *rereading, mos
 		}
 	}
 	return notes, changes, err
+}
+
+// unlessStored leaves out the rows that were loaded after their last change, since a read costs a fraction of a write. If it cannot tell, it leaves none out.
+func (l *lane) unlessStored(ctx context.Context, t *record.Table, rows []side.Change) []side.Change {
+	// A document in an earlier shape may read as the row only until it is edited.
+	if len(rows) == 0 || slices.ContainsFunc(l.feed.State.Jobs, func(job plan.Job) bool { return len(job.LateEdits[t.Name]) > 0 }) {
+		return rows
+	}
+	ctx, cancel := context.WithTimeout(ctx, notePatience)
+	defer cancel()
+	request := side.LookupRequest{Table: t, Sample: true, Own: true, Room: side.NewRoom(noteRoom * noteBatches * l.queue.batchBytes)}
+	for i := range rows {
+		request.Keys, request.Expect = append(request.Keys, rows[i].Key), append(request.Expect, rows[i].Row)
+	}
+	stored, _, err := side.LookupAll(ctx, l.feed.Direction.Standby, []side.LookupRequest{request})
+	if err != nil {
+		return rows
+	}
+	var differing []side.Change
+	for i, c := range rows {
+		// A deletion may have to leave a marker.
+		if c.Kind != side.Put || stored[i].Row == nil || !record.Matches(c.Row, stored[i].Row) {
+			differing = append(differing, c)
+		}
+	}
+	return differing
 }
 
 // commitNotes leaves the lane's position, and the time of its next batch, as they are.

@@ -71,6 +71,7 @@ func TestNotedKeysAreReadAgainWhileTheyChange(t *testing.T) {
 		go func() { _ = p.Replay(ctx) }()
 		p.Put(1, 1)
 		p.Put(2, 1)
+		p.Put(4, 1)
 		time.Sleep(aWhile)
 		stop()
 		// The lane passes these as it notes them.
@@ -83,7 +84,7 @@ func TestNotedKeysAreReadAgainWhileTheyChange(t *testing.T) {
 		from := cursors[side.Lane{}]
 		p.Must(p.Standby.Apply(t.Context(), side.Batch{From: from, To: side.Cursor{Generation: 1, Position: head, Batches: from.Batches + 1}}))
 
-		l, resume := landWith(p, 1, 2, 3), p.Stall(p.Source, "Lookup")
+		l, resume := landWith(p, 1, 2, 3, 4), p.Stall(p.Source, "Lookup")
 		own(t, p)
 		p.Put(3, 3)
 		p.Put(3, 4)
@@ -92,6 +93,7 @@ func TestNotedKeysAreReadAgainWhileTheyChange(t *testing.T) {
 		resume()
 		wantHistory(t, p, 1, 1, 2)
 		wantHistory(t, p, 2, 1, memtest.NoRow)
+		wantHistory(t, p, 4, 1) // which was stored as it is
 		cursors, err = p.Standby.Cursors(t.Context(), 0)
 		p.Must(err)
 		if keys, _ := l.left(); keys > 0 || p.Value(p.Target, 3) != 4 || cursors[side.Lane{}].Seen != last.Commit {

@@ -162,7 +162,7 @@ func (s *Shaper) RenameStaging(ctx context.Context, c *store.Collection, g store
 	if store.HasCode(err, codeCommandFailed, store.CodeUnauthorized) {
 		return &side.MigrationError{
 			Table: g.Table, Cause: fmt.Sprintf("MongoDB refuses to give its copy the name %q, which may have been put in a zone: %s", c.Name(), err.Error()),
-			WayOn: fmt.Sprintf("run `tidemark recopy %s`, which then loads it under that name", g.Table), Err: err,
+			WayOn: fmt.Sprintf("take that name out of its zones until the table is copied, or run `tidemark recopy %s`, which loads it under that name", g.Table), Err: err,
 		}
 	}
 	return err
