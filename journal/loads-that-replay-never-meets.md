@@ -25,7 +25,7 @@ A taken `_id` counts as stored, but only with a majority [`duplicateNeedsMajorit
 **The landing** is one `renameCollection` [`replaceInOneStep`], with both UUIDs [`renameNamesItsOwn`, `renameNamesTheReplaced`]. Only then do the lanes stop noting [`noteUntilRenamed`], and only after another barrier may they take their notes [`lastNoteBeforeFirstRead`].
 
 **The re-read** is done by the lane between two batches, with the code that reads embedded rows. It writes each row whole or deletes it [`deleteAbsentKeys`], on the cursor at which it read [`compareCursor`].
-The same transaction removes the pages, or fails [`pageMustExist`], and the cursor tells how far ahead the read was [`cursorTellsOfRead`]. A read that fails or takes 2 s is put off, so a locked table does not stop the lane's others.
+The same transaction removes the pages, or fails [`pageMustExist`], and the cursor tells how far ahead the read was [`cursorTellsOfRead`]. A row that the target has already, because it was loaded after its change, is not written. A read that fails or takes 2 s is put off, so a locked table does not stop the lane's others.
 
 ## The first design, and why this one is smaller
 
@@ -57,7 +57,7 @@ We had guessed that a filter on the collection's name would spare it that. The s
 
 ## Which tables
 
-The 64 largest of those with 150,000 rows or 128 MiB at `start`. Each has an entry in a document that batches read, hence the 64.
+The 64 largest of those with a million rows or 1 GiB at `start`. Each has an entry in a document that batches read, hence the 64.
 
 A table stays with transactions if a fresh read by its key cannot stand in for its changes: with `every_version`, embedded rows, claims, or a shard key outside its primary key.
 So it does if a new collection would lack something: an option or an index of the present one, a place on another shard, or the proofreading of a unique index's spellings. Zones belong to a name and refuse a rename, so a cluster with zones of the operator's stages nothing.

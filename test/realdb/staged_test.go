@@ -24,7 +24,7 @@ func stagedTable(name string) string {
 func (m *migration) startStaged(tables ...string) {
 	m.Helper()
 	for _, table := range tables {
-		m.asAdmin(fmt.Sprintf("UPDATE pg_class SET reltuples = 1e6, relpages = 10 WHERE oid = '%s'::regclass", table))
+		m.asAdmin(fmt.Sprintf("UPDATE pg_class SET reltuples = 1e8, relpages = 10 WHERE oid = '%s'::regclass", table))
 	}
 	m.start()
 	m.awaitCopying()

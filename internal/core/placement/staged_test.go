@@ -9,7 +9,7 @@ import (
 )
 
 func TestOnlyLargeTablesThatNeedNoHistoryAreStaged(t *testing.T) {
-	large, wide := side.Size{Rows: 1e6, Bytes: 1e8}, side.Size{Rows: 1e4, Bytes: 1e9}
+	large, wide := side.Size{Rows: 1e6, Bytes: 1e8}, side.Size{Rows: 1e4, Bytes: 2e9}
 	tables := []*record.Table{{Name: "narrow"}, {Name: "wide"}, {Name: "small"}, {Name: "versions", EveryVersion: true}, {Name: "claimed", Claimed: true}, {Name: "moved"}}
 	p := side.Placement{Moved: map[string]int{"moved": 1}}
 	Stage(&p, tables, []side.Size{large, wide, {Rows: 1e5, Bytes: 1e8}, large, large, large})
