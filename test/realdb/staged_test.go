@@ -49,9 +49,9 @@ func TestStagedCopyOutlastsWritesKillsAndChanges(t *testing.T) {
 		"DELETE FROM acct WHERE id = 3000 + (# + 10) % 20", "INSERT INTO acct (id, note) VALUES (3000 + # % 20, repeat('#', 4000))")
 	clitest.Eventually(t, "notes", func() bool { return m.count(m.collectionsLike("notes")[0], bson.M{}) > 0 })
 	m.followed(func() { m.sql("ALTER TABLE acct DROP old, ADD tier int NOT NULL DEFAULT 3") })
-	m.sql("UPDATE emptied SET bal = 1; TRUNCATE emptied; INSERT INTO emptied (id) VALUES (5), (5000)")
 	m.cli.Must("leave", "leaver")
 	m.leftOut = append(m.leftOut, "leaver")
+	m.sql("UPDATE emptied SET bal = 1; TRUNCATE emptied; INSERT INTO emptied (id) VALUES (5), (5000)")
 	for _, role := range []node.Role{node.Worker, node.Control} {
 		for _, n := range m.cli.Role(role) {
 			m.ok(n.Kill())
