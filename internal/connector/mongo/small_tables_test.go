@@ -98,7 +98,9 @@ func abortClosesSmallTablesThatWereNeverMade(t *testing.T, c *mongotest.Cluster)
 // wantZoneCodes checks the errors that two processes give each other when both make collections.
 func (f *fixture) wantZoneCodes(c *mongotest.Cluster) {
 	f.Helper()
-	run := func(pairs ...any) error { return c.Admin.Database("admin").RunCommand(f.ctx, store.Doc(pairs...)).Err() }
+	run := func(pairs ...any) error {
+		return c.Admin.Database("admin").RunCommand(f.ctx, store.Doc(pairs...)).Err()
+	}
 	place := func(zone any) error {
 		return run("updateZoneKeyRange", f.side.Namespace("zoned"), "min", store.Doc("_id", 0), "max", store.Doc("_id", 1), "zone", zone)
 	}
