@@ -15,6 +15,16 @@ import (
 
 var failingLine = regexp.MustCompile(`(?m)^(.*?) +# exits (\d)$`)
 
+// patientCurl gives the gateway the moment that it needs to hear of the cutover's end, as a reader's typing does.
+const patientCurl = `curl() {
+  for _ in $(seq 600); do
+    case $(command curl -s "$(awk '/^Gateways/ {print $2}' up.txt)/v1/route") in *'"live":"target","switching":false'*) break ;; esac
+    sleep 0.1
+  done
+  command curl "$@"
+}
+`
+
 // The page's sh blocks run as one script, and its text blocks must be in the
 // output, in order. An ellipsis stands for anything within a line.
 func TestWalkthrough(t *testing.T) {
@@ -33,7 +43,7 @@ func TestWalkthrough(t *testing.T) {
 	t.Cleanup(func() { _ = shell(dir, "tidemark down --dir cluster").Run() })
 
 	script := failingLine.ReplaceAllString(strings.Join(blocks(t, "walkthrough.md", "sh"), ""), `code=0; $1 || code=$$?; [ $$code = $2 ]`)
-	output := run(t, dir, script,
+	output := run(t, dir, patientCurl+script,
 		"PG_ADMIN_URL="+pg.URL(pgtest.Admin), "PG_APP_URL="+pg.URL(pgtest.App),
 		"PG_DATABASE="+source.Host+source.Path, "PG_PASSWORD=p@ss/w:rd '$1#?",
 		"MONGO_DATABASE="+target.Host+target.RequestURI(), "MONGO_PASSWORD="+mongoPassword)
