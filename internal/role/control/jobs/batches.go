@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -27,7 +28,7 @@ const (
 	// batchesInFlight has one wait for its turn to be made, while another is opened.
 	batchesInFlight = 3
 
-	awaitingBatches = "it makes the small tables' collections while it copies, and after each batch waits for the source's open transactions; it goes on by itself"
+	awaitingBatches = "it has made %d of %d batches of the small tables' collections, and after each waits for the source's open transactions; it goes on by itself"
 )
 
 // openingOrder returns the tables that a copy opens before its first task, and those that it opens later.
@@ -65,13 +66,12 @@ func (r *Runner) copyInBatches(ctx context.Context, now schedule.Situation, job 
 	if len(tables) == 0 {
 		return nil
 	}
-	steps.BeginLong(awaitingBatches, r.gateTime())
 	batches := slices.Collect(slices.Chunk(tables, max(leastBatchTables, (len(tables)+mostBatches-1)/mostBatches)))
 	var opened atomic.Bool
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		defer opened.Store(true)
-		return r.open(ctx, now, job, batches)
+		return r.open(ctx, now, job, batches, steps)
 	})
 	group.Go(func() (err error) {
 		for i, from := 0, 0; i < len(aheadShares) && err == nil; i++ {
@@ -105,7 +105,16 @@ func (r *Runner) finishAhead(ctx context.Context, now schedule.Situation, job pl
 }
 
 // open lets a table's tasks run once it has had the steps that the first tables had. A gate that has moved already stays.
-func (r *Runner) open(ctx context.Context, now schedule.Situation, job plan.Job, batches [][]*record.Table) error {
+func (r *Runner) open(ctx context.Context, now schedule.Situation, job plan.Job, batches [][]*record.Table, steps *duty.Steps) error {
+	var mu sync.Mutex
+	opened := 0
+	count := func(more int) { // Each new step counts as progress.
+		mu.Lock()
+		defer mu.Unlock()
+		opened += more
+		steps.BeginLong(fmt.Sprintf(awaitingBatches, opened, len(batches)), r.gateTime())
+	}
+	count(0)
 	return fanout.Each(ctx, batches, batchesInFlight, func(ctx context.Context, batch []*record.Table) error {
 		if err := moveGatesOf(ctx, now, job, batch, side.GateWiped, side.GateOpen); err != nil {
 			return err
@@ -116,6 +125,7 @@ func (r *Runner) open(ctx context.Context, now schedule.Situation, job plan.Job,
 		low, err := side.Heads(ctx, now.Direction.Live)
 		if err == nil {
 			r.term.Board.Admit(job.ID, named(batch), low)
+			count(1)
 		}
 		return err
 	})
