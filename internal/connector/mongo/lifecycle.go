@@ -286,7 +286,7 @@ func (s *Side) cleanUp(ctx context.Context, st *store.State) error {
 		if err := s.Restrict(ctx, st); err != nil {
 			return err
 		}
-		if err := s.tidy(ctx, false); err != nil {
+		if err := s.tidy(ctx, false, s.ValidatedLate()); err != nil {
 			return err
 		}
 	}
@@ -300,7 +300,7 @@ func (s *Side) cleanUp(ctx context.Context, st *store.State) error {
 		return err
 	}
 	if st.HasReleased() {
-		if err := errors.Join(s.tidy(ctx, live), s.tidyDeparted(ctx, st)); err != nil {
+		if err := errors.Join(s.tidy(ctx, live, s.Tables), s.tidyDeparted(ctx, st)); err != nil {
 			return err
 		}
 	}
@@ -312,8 +312,8 @@ func (s *Side) cleanUp(ctx context.Context, st *store.State) error {
 	return s.removeControl(ctx, live)
 }
 
-// tidy removes the markers, the post-image setting, and what of the validators no live collection's indexes need.
-func (s *Side) tidy(ctx context.Context, live bool) error {
+// tidy removes the markers, the post-image setting, and what no live collection's indexes need of some collections' validators.
+func (s *Side) tidy(ctx context.Context, live bool, validated map[string]*store.Collection) error {
 	admit := func(v *store.View) error {
 		if v.Migration != s.Config.Migration {
 			return store.ErrOtherMigration
@@ -334,7 +334,7 @@ func (s *Side) tidy(ctx context.Context, live bool) error {
 		return err
 	}
 	level := map[bool]store.Vigilance{true: store.RefusesSpellings, false: store.RefusesNothing}[live]
-	return errors.Join(s.SetImages(ctx, false), s.SetValidators(ctx, level, s.Tables))
+	return errors.Join(s.SetImages(ctx, false), s.SetValidators(ctx, level, validated))
 }
 
 // removeControl removes the control documents, and locks that are idle or quick to make.

@@ -75,6 +75,14 @@ func smallTablesLieOnOneShardEach(t *testing.T, c *mongotest.Cluster) {
 	f.replay(f.puts(manyAccounts(700, 2))...)
 	f.wantRows(manyAccounts(700, 2)...)
 
+	f.ok(f.side.Retire(f.ctx, false))
+	catalog, err = f.side.Catalog(f.ctx)
+	f.ok(err)
+	shelved := shape.AbortedShelf.Holding(catalog, "accounts")
+	f.require(len(shelved) == 1, "the shelf has %v", shelved)
+	title, _ := shelved[0].OwnValidator()
+	f.require(title != "", "the abort has sent each small table a command for its validator")
+
 	// A process that dies as it makes a collection leaves this.
 	admin, zone := c.Admin.Database("admin"), "tidemark/"+f.database.Name+"/"+c.Sets[1].Name
 	f.ok(admin.RunCommand(f.ctx, store.Doc("addShardToZone", c.Sets[1].Name, "zone", zone)).Err())

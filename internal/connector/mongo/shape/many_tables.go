@@ -2,6 +2,7 @@ package shape
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -17,6 +18,16 @@ import (
 
 // ValidatesEarly reports whether the quiet tables' collections are made with the validators that a cutover needs.
 func (s *Shaper) ValidatesEarly() bool { return s.Sharded() && len(s.Config.Placement.Quiet) > 0 }
+
+// ValidatedLate returns the other collections. Only they lose their validators before an abort shelves them, where one does no harm.
+func (s *Shaper) ValidatedLate() map[string]*store.Collection {
+	late := maps.Clone(s.Tables)
+	maps.DeleteFunc(late, func(_ string, c *store.Collection) bool {
+		_, quiet := s.Config.Placement.Quiet[c.Table.Name]
+		return quiet && s.ValidatesEarly()
+	})
+	return late
+}
 
 // firstValidators returns those that some tables' collections are to be made with. Only a copy that bypasses them can follow.
 func (s *Shaper) firstValidators(ctx context.Context, tables []*record.Table) (map[*record.Table]bson.D, error) {
