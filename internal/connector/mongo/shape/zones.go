@@ -7,6 +7,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/base/fanout"
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
@@ -52,17 +53,31 @@ func (s *Shaper) gather(ctx context.Context, p *side.Placement, sizes []side.Siz
 	return problems, nil
 }
 
-// createPlaced makes the tables' collections under the given names. Calls take turns, and the last removes the zones that they share.
+// createPlaced makes the tables' collections under the given names. The last of several calls removes the zones that they share.
 func (s *Shaper) createPlaced(ctx context.Context, tables []*record.Table, nameOf func(*record.Table) string) error {
 	if len(tables) == 0 { // The zones may be a copy's, which is still making collections.
 		return nil
 	}
+	if err := s.zoning.Acquire(ctx); err != nil {
+		return err
+	}
 	s.makers.Add(1)
-	err := s.making.Acquire(ctx)
+	s.zoning.Release()
+	err := s.createInZones(ctx, tables, nameOf)
 	if s.makers.Add(-1); err != nil {
 		return err
 	}
-	defer s.making.Release()
+	if err := s.zoning.Acquire(ctx); err != nil {
+		return err
+	}
+	defer s.zoning.Release()
+	if s.makers.Load() > 0 {
+		return nil
+	}
+	return s.DropZones(ctx)
+}
+
+func (s *Shaper) createInZones(ctx context.Context, tables []*record.Table, nameOf func(*record.Table) string) error {
 	validators, err := s.firstValidators(ctx, tables)
 	if err != nil {
 		return err
@@ -71,16 +86,16 @@ func (s *Shaper) createPlaced(ctx context.Context, tables []*record.Table, nameO
 	if err != nil {
 		return fmt.Errorf("make zones for the small tables: %w", err)
 	}
-	err = store.InParallel(ctx, tables, func(ctx context.Context, t *record.Table) error {
+	return fanout.Each(ctx, tables, fanout.NoLimit, func(ctx context.Context, t *record.Table) error {
+		if err := s.making.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer s.making.Release(1)
 		if err := s.createInZone(ctx, t, nameOf(t), zones[t], validators[t]); err != nil {
 			return fmt.Errorf("table %q: %w", t.Name, err)
 		}
 		return nil
 	})
-	if err != nil || s.makers.Load() > 0 {
-		return err
-	}
-	return s.DropZones(ctx)
 }
 
 // createInZone takes an empty zone or a nil validator for none. It frees the range at once, while the primary shard makes other collections.
