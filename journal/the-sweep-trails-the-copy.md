@@ -3,6 +3,7 @@
 A copy ends for all its tables together, and their sweep follows the index builds. The other way, described below, is in commit 19f48e5a.
 It was taken out because its gain was never shown by itself, and it is at most the shorter of the builds and the sweep.
 Against that stood a third state of a table, between copying and settled, which every rule about a change of schema during a copy had to allow for.
+A narrower form, with no third state, now serves [many small tables](the-way-to-a-cutover-over-900-tables.md).
 The halt over a new unique index, which it had ended in passing, has its own fix: converted rows are mended before a copy's indexes judge them.
 
 ## Where the time went

@@ -34,6 +34,43 @@ That took 70 ms of the primary shard's CPU and 25 of the config server's. A plai
 | A job for each batch | Several rules take a copy without named tables for the whole one, and each job starts the lanes again |
 | Set the validators in the background | It is the same 26 s of the same shard, which the collections already keep busy |
 
-## What it costs
+## Figures
 
-An abort that keeps the copy now removes 900 validators even if no cutover was tried. An abort in mid-copy waits for the commands under way, and closes the names that have no collection yet.
+These are single runs on a VM of 32 cores, with default settings. The cores waited for the host's for 437 s in the first and 1 s in the second, which also has [a new throttle](../docs/throttle.md). So they do not say what each change gains, except in `start` and `cutover`.
+
+| Seconds | 9e6c6175 | 57bc2b6c, or nearly |
+|---|---|---|
+| `start` | 44 | 9 |
+| From there until the last row | 48 | 51 |
+| From there until ready | 17 | 5 |
+| The `cutover` command | 26 | 3 |
+| **In all** | **135** | **68** |
+| The longest lag that `status` gave | 4.1 | 2.2 |
+
+**The goal of 60 s was missed.** The copy now ends when the collections do.
+
+| 120 collections on four idle shards, ms each | |
+|---|---|
+| Zone, `create`, `shardCollection`, and the zone's removal: 4, 16 or 48 at once | 48, 27, 27 |
+| The same without `create`, and so without a validator | 25 |
+| A ranged key, with no zone | 22 |
+| `shardCollection` over all shards | 35 |
+| `collMod` | 19 |
+
+So the limit is 24 s for 900 collections, and about 35 s with the start, the last sweep and the cutover. Beside the copy each took 50 ms, with a third of the cores idle.
+We took that for longer waits at each durable step, and now make 48 at once, across batches. In one pair of runs over 400 tables on a busy machine, the copy went from 38 to 29 s.
+Of the 9 s in `start`, 5 are PostgreSQL's tables, which are enlisted one at a time.
+
+## What it costs, and what went wrong
+
+- Each early sweep starts the lanes again. On eight shards with a standby, that gave 3 to 4 s of lag each time. Lanes that took up new orders without reopening the log would end that.
+- An abort had to remove 900 validators, which took minutes on that cluster. A quiet table's copy is now shelved with its validator.
+- A change of plan in mid-copy makes all the remaining collections before it goes on. At first it also removed the copy's zones, and failed on an error code that no test had met.
+- Without the rights for zones, no table counts as small, and `start` still makes every collection.
+- 9,000 tables have not been run since.
+
+## Loads beside a dead shard were not built
+
+A copy could note the ranges that a dead shard is owed, go on with the others, and read those ranges again later. But the copy ends only when that shard has its rows.
+If the shards are the limit, it needs as long for them afterwards, whatever the others have done. If the source is, the second reading takes as long as the first.
+So by this reasoning, which was not measured, it pays only where the limit is something else or the shards stall in turn. It stays a known issue.
