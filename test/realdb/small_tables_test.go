@@ -23,7 +23,7 @@ func withSmallTables(t *testing.T) *migration {
 	return m
 }
 
-// The leader dies at any moment after the first rows, as a rule while tables are still held.
+// The leader dies at any moment after the first rows, when the last batch may still be held.
 func TestSmallTablesAreMadeDuringTheCopyThroughAChangeOfLeader(t *testing.T) {
 	m := withSmallTables(t)
 	m.start()
