@@ -2,6 +2,7 @@ package realdb
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -17,10 +18,10 @@ func stagedTable(name string) string {
 		CREATE TABLE %[1]s (id bigint PRIMARY KEY, old text, bal bigint, note text) WITH (autovacuum_enabled = off);
 		CREATE INDEX ON %[1]s (bal);
 		ALTER TABLE %[1]s ALTER note SET STORAGE EXTERNAL;
-		INSERT INTO %[1]s SELECT g, 'old', 0, repeat(g || 'z', 3000) FROM generate_series(1, 1000) g;`, name)
+		INSERT INTO %[1]s SELECT g, '%[1]s', 0, repeat(g || 'z', 3000) FROM generate_series(1, 1000) g;`, name)
 }
 
-// startStaged starts a copy that does not end before it is unthrottled, and waits until it has loaded some rows under another name.
+// startStaged starts a copy that does not end before it is unthrottled, and waits until it has loaded some rows of the first table under another name.
 func (m *migration) startStaged(tables ...string) {
 	m.Helper()
 	for _, table := range tables {
@@ -28,9 +29,13 @@ func (m *migration) startStaged(tables ...string) {
 	}
 	m.start()
 	m.awaitCopying()
-	if staging := m.collectionsLike("staged"); len(staging) != len(tables) {
+	staging := m.collectionsLike("staged")
+	if len(staging) != len(tables) {
 		m.Fatalf("the staging collections are %q", staging)
 	}
+	clitest.Eventually(m, "staged rows", func() bool {
+		return slices.ContainsFunc(staging, func(name string) bool { return m.count(name, bson.M{"old": tables[0]}) > 0 })
+	})
 }
 
 func (m *migration) collectionsLike(kind string) []string {
@@ -40,13 +45,14 @@ func (m *migration) collectionsLike(kind string) []string {
 }
 
 func TestStagedCopyOutlastsWritesKillsAndChanges(t *testing.T) {
-	m := prepare(t, setup{mongo: sharded, file: "max_rate: 50kB\n", schema: stagedTable("acct") + stagedTable("emptied") + stagedTable("leaver")})
-	m.startStaged("acct", "emptied", "leaver")
+	m := prepare(t, setup{mongo: sharded, file: "max_rate: 50kB\n", schema: stagedTable("pay") + stagedTable("acct") + stagedTable("emptied") + stagedTable("leaver")})
+	m.startStaged("pay", "acct", "emptied", "leaver")
 	// The log leaves out the long value. Rows move between ranges that have been read and those that have not.
-	m.sql("UPDATE acct SET bal = id WHERE id % 2 = 0; UPDATE acct SET id = -id WHERE id > 950; UPDATE acct SET id = id + 2000 WHERE id BETWEEN 1 AND 9; DELETE FROM acct WHERE id % 50 = 11")
-	stop := m.keepWriting(
-		"UPDATE acct SET bal = # WHERE id IN (20, # * 7 % 1000)", "UPDATE acct SET id = -id WHERE abs(id) = 10 + # * 13 % 900",
-		"DELETE FROM acct WHERE id = 3000 + (# + 10) % 20", "INSERT INTO acct (id, note) VALUES (3000 + # % 20, repeat('#', 4000))")
+	m.sql("UPDATE pay SET bal = id WHERE id % 2 = 0; UPDATE pay SET id = -id WHERE id > 950; UPDATE pay SET id = id + 2000 WHERE id BETWEEN 1 AND 9; DELETE FROM pay WHERE id % 50 = 11")
+	// The sweep that follows a change of columns mends rows, and would hide a lost note. So that has a table of its own.
+	stop := m.keepWriting("UPDATE acct SET bal = # WHERE id = # % 1000",
+		"UPDATE pay SET bal = # WHERE id IN (20, # * 7 % 1000)", "UPDATE pay SET id = -id WHERE abs(id) = 10 + # * 13 % 900",
+		"DELETE FROM pay WHERE id = 3000 + (# + 10) % 20", "INSERT INTO pay (id, note) VALUES (3000 + # % 20, repeat('#', 4000))")
 	clitest.Eventually(t, "notes", func() bool { return m.count(m.collectionsLike("notes")[0], bson.M{}) > 0 })
 	m.followed(func() { m.sql("ALTER TABLE acct DROP old, ADD tier int NOT NULL DEFAULT 3") })
 	m.cli.Must("leave", "leaver")
@@ -76,12 +82,13 @@ func TestStagedCopyIsAbortedAndThenMadeOnAReplicaSet(t *testing.T) {
 	m.cli.Must("pause")
 	m.sql("UPDATE acct SET old = 'new'")
 	m.cli.Must("abort")
-	if kept := m.cli.Must("kept"); !strings.Contains(kept, `"old":"old"`) {
+	if kept := m.cli.Must("kept"); !strings.Contains(kept, `"old":"acct"`) {
 		t.Fatalf("the abort has kept %.300s", kept)
 	}
 	if left := m.collectionsLike("staged"); len(left) > 0 {
 		t.Fatalf("the abort has left %q", left)
 	}
+	m.sql("UPDATE acct SET old = 'acct'")
 	m.startStaged("acct")
 	// Loaded rows go on holding the values that later ones have taken.
 	m.sql("UPDATE acct SET bal = -bal; UPDATE acct SET bal = 1001 + bal; DELETE FROM acct WHERE id % 10 = 0")
@@ -104,5 +111,5 @@ func TestZoneThatRefusesAStagedTableHasAWayOn(t *testing.T) {
 	m.awaitBlocker("tidemark recopy acct")
 	m.cli.Must("recopy", "acct")
 	m.cutover()
-	m.wantDocuments(1000, "acct", bson.M{"old": "old"})
+	m.wantDocuments(1000, "acct", bson.M{"old": "acct"})
 }
