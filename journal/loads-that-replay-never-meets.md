@@ -55,13 +55,33 @@ We had guessed that a filter on the collection's name would spare it that. The s
 | Plain inserts, with a filter on the name | 50, 51 |
 | **Retryable inserts, in the migration's sessions** | **33** |
 
+## What it gains
+
+`realdb --shards 4 --scale 0.4`, on 32 quiet cores, with every value compared. These are single runs, and each time includes about 2 s of `start`, which the plain client does not have.
+
+| Seconds to copy; to ready; MongoDB's µs a row | 3.2 M narrow rows | 80,000 wide rows |
+|---|---|---|
+| v0.6.0 | 13.3; 16.7; 76 | 6.1; 7.4; 591 |
+| This build, in transactions | 10.4; 13.2; 54 | 4.1; 4.7; 435 |
+| **Staged** | 8.9; 11.6; 45 and 8.1; 10.7; 37 | 4.4; 5.1; 380 |
+| Staged, and not held for replay | 8.8; 11.7; 44 | 3.8; 4.7; 346 |
+| Staged, with the hashed index last | 10.7; 13.2; 34 | |
+| A plain client | 4.6 | 3.1 |
+
+So at this size it falls well short of the prototype's three times. The staging collection and the rename take back what the wide rows gain.
+The hold costs little while replay keeps up, so it stays. The late index saves a quarter of the CPU, but its build runs on one core a shard, so its threshold stays too.
+
+**Under writes the re-read is a tail.** `peak-large`, with 20 tables of 181,000 rows among 100 and 20,000 writes a second, was ready in 57 s with all 20 staged, and in 52 s with none.
+MongoDB's CPU fell from 144 to 114 µs a row. But the throttle held the copy for 33 s, and writing all the keys that had changed meanwhile then took 11 s.
+Most of those rows had been loaded after their change. That is why a lane now reads the target first, and why the threshold was raised from 150,000 rows.
+
 ## Which tables
 
 The 64 largest of those with a million rows or 1 GiB at `start`. Each has an entry in a document that batches read, hence the 64.
 
 A table stays with transactions if a fresh read by its key cannot stand in for its changes: with `every_version`, embedded rows, claims, or a shard key outside its primary key.
 So it does if a new collection would lack something: an option or an index of the present one, a place on another shard, or the proofreading of a unique index's spellings. Zones belong to a name and refuse a rename, so a cluster with zones of the operator's stages nothing.
-An index or a validator that comes during the load is carried over. A zone that comes then halts the table, and `recopy` loads it in transactions.
+An index or a validator that comes during the load is carried over. A zone that comes then halts the copy, and `recopy` loads it in transactions.
 
 ## The table's name is never free
 
