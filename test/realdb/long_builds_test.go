@@ -15,6 +15,7 @@ import (
 // migrateForBuilds returns a migration that is ready, and whose index builds can be held.
 func migrateForBuilds(t *testing.T, shards int) *migration {
 	m := migrate(t, setup{
+		busy:   shards > 0, // A held build spins on a core of each shard.
 		mongo:  mongotest.Options{Shards: shards, Args: []string{"--setParameter", "enableTestCommands=1"}},
 		schema: "CREATE TABLE docs (id int PRIMARY KEY, n int); CREATE TABLE pay (id int PRIMARY KEY); INSERT INTO docs SELECT g, g FROM generate_series(1, 100) g",
 	})
