@@ -15,8 +15,8 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/client/mongotx"
 	"github.com/tidemark/tidemark/examples/transfers/mongoclaim"
-	"github.com/tidemark/tidemark/examples/transfers/mongotx"
 	"github.com/tidemark/tidemark/internal/base/fanout"
 	"github.com/tidemark/tidemark/internal/base/latency"
 )

@@ -20,7 +20,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo/readpref"
 	"go.mongodb.org/mongo-driver/v2/mongo/writeconcern"
 
-	"github.com/tidemark/tidemark/examples/transfers/mongotx"
+	"github.com/tidemark/tidemark/client/mongotx"
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/models"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -36,7 +36,9 @@ func (db *DB) onTarget(ctx context.Context, tables map[string]models.Table, body
 	database, committing := db.config.MongoDB, false
 	first := tables[slices.Min(slices.Collect(maps.Keys(tables)))]
 	err := mongotx.Run(ctx, database.Collection(first.Collection), func(ctx context.Context) error {
-		err := body(ctx, &Tx{MongoDB: database, writer: target{database, &db.gateways}})
+		var taken error
+		err := body(ctx, &Tx{MongoDB: database, writer: target{database, &db.gateways, &taken}})
+		err = cmp.Or(err, taken)
 		committing = err == nil
 		return err
 	}, durable)
@@ -58,6 +60,8 @@ func (db *DB) onTarget(ctx context.Context, tables map[string]models.Table, body
 type target struct {
 	*mongo.Database
 	gateways *gateways
+	// taken keeps an ErrValueTaken. The claim has been taken from its holder by then, so the transaction may not commit, even if the work goes on.
+	taken *error
 }
 
 func writable(t models.Table) error {
@@ -215,6 +219,7 @@ func (m target) take(ctx context.Context, t models.Table, c mapping.Taking, id a
 	}
 	if rival != nil {
 		err = fmt.Errorf("%w under %s", ErrValueTaken, c.Rule)
+		*m.taken = err
 	}
 	return bson.A{id, value}, err
 }

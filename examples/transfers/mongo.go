@@ -9,7 +9,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
-	"github.com/tidemark/tidemark/examples/transfers/mongotx"
+	"github.com/tidemark/tidemark/client/mongotx"
 )
 
 type mongoLedger struct{ db *mongo.Database }

@@ -20,8 +20,8 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/client/mongotx"
 	"github.com/tidemark/tidemark/examples/transfers/mongoclaim"
-	"github.com/tidemark/tidemark/examples/transfers/mongotx"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"

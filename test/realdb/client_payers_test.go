@@ -136,7 +136,12 @@ func payInGo(ctx context.Context, db *direct.DB, id string, n int64) (outcome st
 		return "", errors.Join(errors.New("it was made again"), err)
 	}
 	row["id"], row["reference"] = id+"-twin", "$"+id
-	_, err = db.Transaction(ctx, options, work)
+	_, err = db.Transaction(ctx, direct.Options{Tables: options.Tables}, func(ctx context.Context, tx *direct.Tx) error {
+		if _, err := tx.Insert(ctx, "payments", row); !errors.Is(err, direct.ErrValueTaken) {
+			return err
+		}
+		return nil // The transaction must fail all the same.
+	})
 	if failure, ok := errors.AsType[*pgconn.PgError](err); errors.Is(err, direct.ErrValueTaken) || ok && failure.Code == "23505" {
 		return outcome, nil
 	}

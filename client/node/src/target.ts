@@ -76,6 +76,8 @@ function idOf(table: Table, row: Row): unknown {
 export class TargetTry implements Try {
   readonly db: Db;
   readonly session: ClientSession;
+  /** The claim has been taken from its holder by then, so the transaction may not commit, even if the work catches this. */
+  private taken: ValueTaken | undefined;
 
   constructor(
     database: Db,
@@ -177,18 +179,20 @@ export class TargetTry implements Try {
     const take: Document = { $set: { owner: id }, $inc: { takes: 1 } };
     const old = await claims.findOneAndUpdate({ _id: { $eq: value } } as Document, take, { session, upsert: true, ...exact });
     if (old && (await this.find(table, { _id: { $eq: old.owner, $ne: id }, [claim.receipt]: [old.owner, value] }))) {
-      throw new ValueTaken(`another row has the value under ${claim.rule}`);
+      this.taken = new ValueTaken(`another row has the value under ${claim.rule}`);
+      throw this.taken;
     }
     return [id, value];
   }
 
   async commit(): Promise<void> {
+    if (this.taken) throw this.taken;
     await this.session.commitTransaction({ timeoutMS: stepMs });
   }
 
   async fail(error: unknown, committing: boolean): Promise<"stop" | "retry" | "unknown"> {
     if (error instanceof MongoError && error.hasErrorLabel("TransientTransactionError")) return "retry";
-    if (committing) return "unknown";
+    if (committing && !this.taken) return "unknown";
     const lost = [Unavailable, MongoNetworkError, MongoOperationTimeoutError, MongoServerSelectionError].some(
       (type) => error instanceof type,
     );

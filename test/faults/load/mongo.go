@@ -17,7 +17,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo/writeconcern"
 
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/examples/transfers/mongotx"
+	"github.com/tidemark/tidemark/client/mongotx"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/test/faults/history"
 )

@@ -1,4 +1,5 @@
 import json
+import os
 import ssl
 import threading
 import time
@@ -36,7 +37,7 @@ class Gateways:
         self._urls, self._token, self._tls = [url.rstrip("/") for url in urls], token, tls
         self._routes: dict[str, tuple[Side, int]] = {}
         self._doubted: set[str] = set()
-        self._blocks: dict[tuple[str, str], Block] = {}
+        self._blocks: dict[tuple[int, str, str], Block] = {}
 
     def side(self, tables: Iterable[str]) -> Side:
         routes = [self._route(table) for table in tables]
@@ -64,7 +65,7 @@ class Gateways:
         return self._routes[table]
 
     def number(self, table: str, sequence: str) -> int:
-        block = self._blocks.setdefault((table, sequence), Block())
+        block = self._blocks.setdefault((os.getpid(), table, sequence), Block())  # A forked child must not give its parent's numbers.
         with block.lock:
             age = time.monotonic() - block.drawn
             if not block.numbers or age > STALE_SECONDS:

@@ -88,6 +88,8 @@ class Target(Try):
         super().__init__(tables)
         self.db, self._gateways, self._stack = db, gateways, ExitStack()
         self.session = db.client.start_session()
+        # The claim has been taken from its holder by then, so the transaction may not commit, even if the work catches this.
+        self._taken: ValueTaken | None = None
 
     def _begin(self) -> None:
         self._stack.enter_context(pymongo.timeout(TRY_SECONDS))
@@ -168,16 +170,19 @@ class Target(Try):
         if old := claims.find_one_and_update({"_id": {"$eq": value}}, take, upsert=True, session=self.session):
             holder = {"_id": {"$eq": old["owner"], "$ne": owner}, claim["receipt"]: [old["owner"], value]}
             if self._rows(table).find_one(holder, {"_id": True}, session=self.session):
-                raise ValueTaken(f"another row has the value under {claim['rule']}")
+                self._taken = ValueTaken(f"another row has the value under {claim['rule']}")
+                raise self._taken
         return [owner, value]
 
     def _commit(self) -> None:
+        if self._taken:
+            raise self._taken
         self.session.commit_transaction()
 
     def _judge(self, error: Exception, committing: bool) -> Verdict:
         if isinstance(error, PyMongoError) and error.has_error_label("TransientTransactionError"):
             return "retry"
-        if committing:
+        if committing and not self._taken:
             return "unknown"
         lost = isinstance(error, Unavailable | ConnectionFailure) or (isinstance(error, PyMongoError) and error.timeout)
         return "retry" if lost or (isinstance(error, OperationFailure) and error.code in PASSING) else "stop"

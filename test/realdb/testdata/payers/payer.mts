@@ -30,7 +30,11 @@ async function pay(id: string, n: number): Promise<string> {
   if (!result) return "unknown";
   if (n % 3 === 1) {
     if (!(await db.transaction(options, work)).repeated) throw new Error(`${id} was made again`);
-    const refusal = await db.transaction({ tables }, (tx) => tx.insert("payments", { ...row, id: `${id}-twin`, reference: `$${id}` })).catch((e) => e);
+    const twin = (tx: Transaction) =>
+      tx.insert("payments", { ...row, id: `${id}-twin`, reference: `$${id}` }).catch((error) => {
+        if (!(error instanceof ValueTaken)) throw error; // The transaction must fail all the same.
+      });
+    const refusal = await db.transaction({ tables }, twin).catch((e) => e);
     if (!(refusal instanceof ValueTaken) && refusal.code !== "23505") throw new Error(`the twin of ${id}`, { cause: refusal });
   }
   return result.repeated ? `${result.side}-repeated` : result.side;

@@ -5,6 +5,7 @@ import os
 import sys
 import threading
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
+from contextlib import suppress
 from decimal import Decimal
 from typing import Any
 
@@ -37,6 +38,10 @@ def pay(name: str, n: int) -> str:
             accounts.update_one({"_id": row["account"]}, {"$inc": {"balance": 1}}, session=tx.session)
         tx.update("payments", {"id": name}, {"reference": "$" + name, "state": "sent"})
 
+    def twin(tx: Transaction) -> None:
+        with suppress(ValueTaken):  # The transaction must fail all the same.
+            tx.insert("payments", row | {"id": name + "-twin", "reference": "$" + name})
+
     try:
         result = db.transaction(tables, work, once=once)
     except OutcomeUnknown:
@@ -46,7 +51,7 @@ def pay(name: str, n: int) -> str:
     if n % 3 == 1:
         assert db.transaction(tables, work, once=once).repeated, f"{name} was made again"
         try:
-            db.transaction(tables, lambda tx: tx.insert("payments", row | {"id": name + "-twin", "reference": "$" + name}))
+            db.transaction(tables, twin)
         except (ValueTaken, UniqueViolation):
             pass
         else:
