@@ -43,9 +43,9 @@ func drawNumbers(t testing.TB, c *client.Client, table string, count int) (drawn
 }
 
 func TestNoNumberIsGivenTwiceAndADeclaredCollectionBlocksNothing(t *testing.T) {
-	m := prepare(t, setup{schema: numberedOrders})
+	m := prepare(t, setup{schema: numberedOrders + "; CREATE TABLE archive (id bigint DEFAULT nextval('orders_id_seq'))"})
 	m.did(m.admin.Collection("sessions").InsertOne(t.Context(), bson.M{}))
-	m.cli.Must("start", "-f", m.cli.File(fmt.Sprintf("name: ledger\nsource: {url: %q, app_users: [%s]}\ntarget: {url: %q, app_users: [%s], collections: [sessions, carts]}\n",
+	m.cli.Must("start", "-f", m.cli.File(fmt.Sprintf("name: ledger\nsource: {url: %q, app_users: [%s]}\ntarget: {url: %q, app_users: [%s], collections: [sessions, carts]}\nexclude_tables: [archive]\n",
 		m.sourceURL, pgtest.App, m.targetURL, mongotest.AppUser)))
 	m.cli.Ready()
 	gateway, given := dial(t, m.cli, 0), map[int64]string{10: "before the start"}
@@ -87,6 +87,11 @@ func TestNoNumberIsGivenTwiceAndADeclaredCollectionBlocksNothing(t *testing.T) {
 	m.cutover()
 	draw("after the second cutover")
 	m.insert("carts", bson.M{})
+	m.settle()
+	if output, code := m.cli.Run("finish"); code == 0 || !strings.Contains(output, "orders_id_seq also numbers archive") {
+		t.Fatalf("finish over a shared sequence: %s", output)
+	}
+	m.did(m.judge().Exec(t.Context(), "CREATE SEQUENCE falling INCREMENT -1 OWNED BY archive.id; ALTER TABLE archive ALTER id SET DEFAULT nextval('falling')"))
 	m.settle()
 	m.cli.Must("finish")
 	m.pg.Kill()

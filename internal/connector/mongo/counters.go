@@ -23,7 +23,8 @@ type counter struct {
 	Step       int64      `bson:"step"`
 	End        int64      `bson:"end"`
 	Cycles     bool       `bson:"cycles,omitempty"`
-	Spare      []side.Run `bson:"spare,omitempty"`
+	SharedWith string     `bson:"sharedWith,omitempty"`
+	Spare      []side.Run `bson:"-"`
 	Given      int64      `bson:"given"`
 	Migration  string     `bson:"migration"`
 	Epoch      uint64     `bson:"epoch"`

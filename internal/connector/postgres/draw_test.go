@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -16,15 +17,16 @@ func TestDrawTakesNumbersForGood(t *testing.T) {
 		CREATE TABLE falling (id int GENERATED ALWAYS AS IDENTITY (INCREMENT -2 CACHE 10) PRIMARY KEY);
 		CREATE SEQUENCE "Short" MAXVALUE 2; CREATE TABLE short (id int PRIMARY KEY DEFAULT nextval('"Short"'));
 		CREATE SEQUENCE round MAXVALUE 3 CYCLE; CREATE TABLE turns (id int PRIMARY KEY, turn int DEFAULT nextval('round'))`)
+	f.exec("CREATE TABLE archive (turn int DEFAULT nextval('round'))")
 	f.cutOver()
 	f.ok(f.apply(f.put("replayed", 70)))
 	counters, err := f.side.LastNumbers(t.Context())
 	f.ok(err)
 	var lasts []string
 	for _, c := range counters {
-		lasts = append(lasts, fmt.Sprint(c.Sequence, " ", c.Last))
+		lasts = append(lasts, strings.TrimSpace(fmt.Sprintln(c.Sequence, c.Last, c.SharedWith)))
 	}
-	if slices.Sort(lasts); !slices.Equal(lasts, []string{`"Short" 0`, "falling_id_seq 1", "replayed_id_seq 70", "round 0"}) {
+	if slices.Sort(lasts); !slices.Equal(lasts, []string{`"Short" 0`, "falling_id_seq 1", "replayed_id_seq 70", "round 0 archive"}) {
 		t.Errorf("the last numbers are %q", lasts)
 	}
 	for _, c := range []struct {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/chansync"
@@ -16,8 +15,8 @@ const (
 	// A block that lasts less than blockLife is followed by one of twice its size, up to largestBlock. Any other has only what is asked for.
 	blockLife    = time.Second
 	largestBlock = 100_000
-	// refillTime bounds one refill. The next block begins another.
-	refillTime = 30 * time.Second
+	// refillTime bounds one refill. The next begins no sooner than refillPause after one that has failed.
+	refillTime, refillPause = 30 * time.Second, time.Second
 )
 
 // Dispenser serves numbers from blocks that it holds in memory. Those that it has not served when it ends are never given.
@@ -29,56 +28,117 @@ type Dispenser struct {
 }
 
 type block struct {
-	lock       chansync.Lock
-	runs       []side.Run
-	step, size int64
-	taken      time.Time
-	refilling  atomic.Bool
+	// taking is held from a take until its numbers are in runs, which keeps those in order.
+	taking chansync.Lock
+
+	mu                sync.Mutex
+	runs              []side.Run
+	counter           side.Counter // as the latest take left it
+	size, given       int64
+	taken, refillFrom time.Time
 }
 
 // Next returns count numbers of a sequence.
 func (d *Dispenser) Next(ctx context.Context, sequence string, count int64) ([]int64, error) {
-	found, _ := d.blocks.LoadOrStore(sequence, &block{lock: chansync.NewLock()})
+	found, _ := d.blocks.LoadOrStore(sequence, &block{taking: chansync.NewLock()})
 	b := found.(*block)
-	if err := b.lock.Acquire(ctx); err != nil {
-		return nil, err
-	}
-	defer b.lock.Release()
-	for total(b.runs) < count {
-		if err := d.fill(ctx, sequence, b, count-total(b.runs)); err != nil {
-			if b.taken.IsZero() {
-				d.blocks.Delete(sequence)
+	for {
+		if served, refill := d.serve(b, count); served != nil {
+			if refill {
+				d.Go(func(ctx context.Context) { d.refill(ctx, sequence, b) })
 			}
+			return served, nil
+		}
+		if _, err := d.fill(ctx, sequence, b, func() int64 { return b.nextSize(count) }); err != nil {
+			b.mu.Lock()
+			if b.taken.IsZero() {
+				d.blocks.CompareAndDelete(sequence, b)
+			}
+			b.mu.Unlock()
 			return nil, err
 		}
 	}
-	served, rest := cut(b.runs, b.step, count)
-	b.runs = rest
-	return Spell(make([]int64, 0, count), served, b.step), nil
 }
 
-func (d *Dispenser) fill(ctx context.Context, sequence string, b *block, lacking int64) error {
-	size := lacking
-	if time.Since(b.taken) < blockLife {
-		size = max(size, min(2*b.size, largestBlock))
+// serve returns nil if a block has too few numbers. It reports whether the caller is to begin a refill.
+func (d *Dispenser) serve(b *block, count int64) (_ []int64, refill bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if total(b.runs) < count {
+		return nil, false
 	}
-	runs, c, err := d.take(ctx, sequence, size)
+	served, rest := cut(b.runs, b.counter.Step, count)
+	b.runs, b.given = rest, b.given+count
+	if refill = total(rest) < d.wanted(b)/2 && !time.Now().Before(b.refillFrom); refill {
+		b.refillFrom = time.Now().Add(refillTime)
+	}
+	return Spell(make([]int64, 0, count), served, b.counter.Step), refill
+}
+
+// nextSize returns how many numbers to take so that count can be served.
+func (b *block) nextSize(count int64) int64 {
+	size := count - total(b.runs)
+	if size > 0 {
+		if time.Since(b.taken) < blockLife {
+			size = max(size, min(2*b.size, largestBlock))
+		}
+		b.size = size
+	}
+	return size
+}
+
+// wanted returns how many numbers a block should have spare. Those of a sequence that cycles would meet their next round.
+func (d *Dispenser) wanted(b *block) int64 {
+	if d.Source == nil || d.own(b.counter) || b.counter.Cycles || len(b.runs) >= mostRuns {
+		return 0
+	}
+	return int64(min(uint64(max(b.given, leastSpare)), mostSpare, Left(b.counter)/ShareOfRest))
+}
+
+// fill adds up to as many numbers as lacking says, and reports whether any were lacking.
+func (d *Dispenser) fill(ctx context.Context, sequence string, b *block, lacking func() int64) (bool, error) {
+	if err := b.taking.Acquire(ctx); err != nil {
+		return false, err
+	}
+	defer b.taking.Release()
+	b.mu.Lock()
+	count := lacking()
+	b.mu.Unlock()
+	if count <= 0 {
+		return false, nil
+	}
+	runs, c, err := d.take(ctx, sequence, count)
 	if err != nil {
-		return err
+		return false, err
 	}
-	if c.Step != b.step {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if c.Step != b.counter.Step {
 		b.runs = nil
 	}
-	b.runs, b.step, b.size, b.taken = append(b.runs, runs...), c.Step, size, time.Now()
-	if total(c.Spare) < d.wanted(c)/2 && b.refilling.CompareAndSwap(false, true) {
-		d.Go(func(ctx context.Context) {
-			defer b.refilling.Store(false)
-			ctx, cancel := context.WithTimeout(ctx, refillTime)
-			defer cancel()
-			if err := d.refill(ctx, sequence); err != nil && !errors.Is(err, context.Canceled) {
-				slog.Warn("cannot reserve more numbers on the source", "sequence", sequence, "error", err)
-			}
-		})
+	for _, run := range runs {
+		if i := len(b.runs) - 1; i >= 0 && b.runs[i].First+b.runs[i].Count*c.Step == run.First {
+			b.runs[i].Count += run.Count
+		} else {
+			b.runs = append(b.runs, run)
+		}
 	}
-	return nil
+	b.counter, b.taken = c, time.Now()
+	return true, nil
+}
+
+// refill reserves until a block has the spare numbers that it should.
+func (d *Dispenser) refill(ctx context.Context, sequence string, b *block) {
+	ctx, cancel := context.WithTimeout(ctx, refillTime)
+	defer cancel()
+	var err error
+	for more := true; more; {
+		more, err = d.fill(ctx, sequence, b, func() int64 { return d.wanted(b) - total(b.runs) })
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.refillFrom = time.Now(); err != nil && !errors.Is(err, context.Canceled) {
+		b.refillFrom = b.refillFrom.Add(refillPause)
+		slog.Warn("cannot reserve more numbers on the source", "sequence", sequence, "error", err)
+	}
 }

@@ -1,8 +1,8 @@
 // Package numbers gives out the source's sequences' numbers while the target is live.
 //
-// Until finish, a counter on the target gives only numbers that it has first drawn from the sequence itself. So the source is
-// always past them, and no switch has anything to do in its pause, even one that cannot read the target. A counter draws well ahead,
-// to outlast an outage of the source. From finish on it counts by itself.
+// Until finish, only numbers are given that have first been drawn from the sequence itself. So the source is always past them, and no switch
+// has anything to do in its pause, even one that cannot read the target. A Dispenser draws well ahead, to outlast an outage of the source.
+// It keeps those numbers in memory, where no restore of the target brings them back. The counter notes the furthest, and from finish on counts by itself.
 //
 // Every change to a counter is a compare-and-set, so any number of processes may use it.
 package numbers
@@ -16,11 +16,11 @@ import (
 )
 
 const (
-	// A counter keeps as many numbers spare as it has given since the cutover, within these bounds. A rollback skips them.
+	// A Dispenser keeps as many numbers spare as it has given, within these bounds. A rollback skips them.
 	leastSpare, mostSpare = 1000, 50_000_000
 	// ShareOfRest is what part of the numbers that a sequence has left may be spare.
 	ShareOfRest = 16
-	// mostRuns bounds the size of a counter whose sequence others draw from too.
+	// mostRuns bounds the size of a block whose sequence others draw from too.
 	mostRuns = 1000
 	// drawsAtOnce take the source about a tenth of a second.
 	drawsAtOnce = 100_000
@@ -95,26 +95,22 @@ func (k Keeper) own(c side.Counter) bool {
 	return c.FinishedBy != "" && (k.Source == nil || c.FinishedBy == k.Migration)
 }
 
-// join returns a counter with what the source has said of its sequence.
-func (k Keeper) join(c, source side.Counter) side.Counter {
+// join returns a counter with what the source has said of its sequence, and those of the source's spare numbers that may be given.
+func (k Keeper) join(c, source side.Counter) (_ side.Counter, runs []side.Run) {
 	binding := k.binding(c)
 	if !k.current(c) || c.Step != source.Step {
-		c.Spare, c.Given, c.Migration, c.Epoch = nil, 0, k.Migration, k.Epoch
+		c.Given, c.Migration, c.Epoch = 0, k.Migration, k.Epoch
 	}
-	c.Sequence, c.Step, c.End, c.Cycles, c.Spare = source.Sequence, source.Step, source.End, source.Cycles, slices.Clone(c.Spare)
+	c.Sequence, c.Step, c.End, c.Cycles, c.SharedWith = source.Sequence, source.Step, source.End, source.Cycles, source.SharedWith
 	for _, run := range source.Spare {
-		if binding && !ahead(c, run.First) { // Another draw has overtaken this one, or the source has gone back.
-			continue
-		} else if i := len(c.Spare) - 1; i >= 0 && c.Spare[i].First+c.Spare[i].Count*c.Step == run.First {
-			c.Spare[i].Count += run.Count
-		} else {
-			c.Spare = append(c.Spare, run)
+		if !binding || ahead(c, run.First) { // Otherwise another draw has overtaken this one, or the source has gone back.
+			runs = append(runs, run)
 		}
 	}
-	if !binding || ahead(c, source.Last) {
+	if c.Given += total(runs); !binding || ahead(c, source.Last) {
 		c.Last = source.Last
 	}
-	return c
+	return c, runs
 }
 
 func (k Keeper) load(ctx context.Context, sequence string) (side.Counter, error) {
@@ -137,24 +133,19 @@ func (k Keeper) take(ctx context.Context, sequence string, count int64) ([]side.
 			return nil, was, err
 		}
 		var runs []side.Run
-		now := was
+		now, swapped := was, false
 		switch {
 		case k.own(was) && Left(was) == 0:
 			err = ErrExhausted
 		case k.own(was):
 			n := int64(min(uint64(count), max(1, Left(was)/ShareOfRest)))
 			runs, now.Last = []side.Run{{First: was.Last + was.Step, Count: n}}, was.Last+n*was.Step
-		case k.current(was) && len(was.Spare) > 0:
-			runs, now.Spare = cut(was.Spare, was.Step, count)
-			now.Given += total(runs)
+			swapped, err = k.swap(ctx, was, now)
 		case k.Source == nil:
 			err = side.ErrNoSequence
 		default:
-			err = k.reserve(ctx, was, min(max(count, leastSpare), drawsAtOnce))
-		}
-		swapped := false
-		if runs != nil {
-			swapped, err = k.swap(ctx, was, now)
+			runs, now, err = k.reserve(ctx, was, min(count, drawsAtOnce))
+			swapped = runs != nil
 		}
 		if err != nil {
 			return nil, was, err
@@ -164,43 +155,24 @@ func (k Keeper) take(ctx context.Context, sequence string, count int64) ([]side.
 	}
 }
 
-// reserve draws from the source, and adds that to a counter's spare numbers.
-func (k Keeper) reserve(ctx context.Context, c side.Counter, count int64) error {
+// reserve draws from the source, and returns those numbers once the counter has noted them. It returns none if the counter is past them.
+func (k Keeper) reserve(ctx context.Context, c side.Counter, count int64) ([]side.Run, side.Counter, error) {
 	var after *int64
 	if k.binding(c) {
 		after = new(c.Last)
 	}
 	drawn, err := k.Source.Draw(ctx, c.Sequence, count, after)
 	if err == nil && len(drawn.Spare) == 0 {
-		return ErrExhausted
+		err = ErrExhausted
 	}
-	for swapped := false; err == nil && !swapped; {
+	for swapped := false; err == nil; {
 		if c, err = k.load(ctx, c.Sequence); err != nil || k.own(c) {
 			break
 		}
-		swapped, err = k.swap(ctx, c, k.join(c, drawn))
-	}
-	return err
-}
-
-// wanted returns how many numbers a counter should have spare.
-func (k Keeper) wanted(c side.Counter) int64 {
-	if k.Source == nil || k.own(c) || !k.current(c) || len(c.Spare) >= mostRuns {
-		return 0
-	}
-	return int64(min(uint64(max(c.Given, leastSpare)), mostSpare, Left(c)/ShareOfRest))
-}
-
-// refill reserves until a counter has the spare numbers that it should.
-func (k Keeper) refill(ctx context.Context, sequence string) error {
-	for {
-		c, err := k.load(ctx, sequence)
-		lacking := k.wanted(c) - total(c.Spare)
-		if err != nil || lacking <= 0 {
-			return err
-		}
-		if err := k.reserve(ctx, c, min(lacking, drawsAtOnce)); err != nil {
-			return err
+		now, runs := k.join(c, drawn)
+		if swapped, err = k.swap(ctx, c, now); swapped {
+			return runs, now, err
 		}
 	}
+	return nil, c, err
 }

@@ -161,18 +161,53 @@ func TestFinishWithoutTheSourceLeavesOutACounterFromAnEarlierCutover(t *testing.
 	}
 }
 
-func TestACounterOutlastsTheSourceForAtLeastHalfOfWhatItHasGiven(t *testing.T) {
+func TestADispenserOutlastsTheSourceForAtLeastHalfOfWhatItHasGiven(t *testing.T) {
 	s := newSides(0, 1, math.MaxInt64)
+	d := dispenser(t, s.keeper(1))
 	for range 30 {
-		next(t, s.keeper(1), 10_000)
+		_, err := d.Next(t.Context(), "s", 10_000)
+		must(t, err)
 	}
 	if skipped := s.sequence.Last - 300_000; skipped > 300_000 {
 		t.Errorf("a rollback would skip %d", skipped)
 	}
 	s.sourceDown = true
-	next(t, s.keeper(1), 150_000)
-	if _, err := dispenser(t, s.keeper(1)).Next(t.Context(), "s", 150_001); !errors.Is(err, errDown) {
+	_, err := d.Next(t.Context(), "s", 150_000)
+	must(t, err)
+	if _, err := d.Next(t.Context(), "s", 150_001); !errors.Is(err, errDown) {
 		t.Errorf("past what was reserved: %v", err)
+	}
+}
+
+func TestARestoreOfTheTargetGivesNoNumberAgain(t *testing.T) {
+	s := newSides(0, 1, math.MaxInt64)
+	next(t, s.keeper(1), 1)
+	backup := s.stored
+	given := next(t, s.keeper(1), 1)[0]
+	s.stored = backup
+	after := next(t, s.keeper(1), 1)[0]
+	s.stored = backup
+	must(t, s.keeper(1).HandOver(t.Context()))
+	if last := next(t, Keeper{Target: s}, 1)[0]; after <= given || last <= after {
+		t.Errorf("%d was followed by %d, and after finish by %d", given, after, last)
+	}
+}
+
+func TestASharedSequenceStaysWithTheSource(t *testing.T) {
+	s := newSides(0, 1, math.MaxInt64)
+	s.sequence.SharedWith = "archive"
+	must(t, s.keeper(1).Set(t.Context()))
+	for draws := range 2 {
+		if needed, err := s.keeper(1).Needed(t.Context()); err != nil || len(needed) != draws {
+			t.Errorf("after %d draws, the application needs %v: %v", draws, needed, err)
+		}
+		next(t, s.keeper(1), 1)
+	}
+	for _, k := range []Keeper{s.keeper(1), {Migration: "m", Epoch: 1, Target: s}} {
+		must(t, k.HandOver(t.Context()))
+		if drawn, err := dispenser(t, Keeper{Target: s}).Next(t.Context(), "s", 1); !errors.Is(err, side.ErrNoSequence) {
+			t.Errorf("got %v, %v", drawn, err)
+		}
 	}
 }
 

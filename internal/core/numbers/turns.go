@@ -13,7 +13,19 @@ import (
 func (k Keeper) Set(ctx context.Context) error { return k.setAll(ctx, false) }
 
 // HandOver has the counters count by themselves. Without a Source, only those can that have been set since the cutover.
+// A sequence that a table of the source shares stays with that table.
 func (k Keeper) HandOver(ctx context.Context) error { return k.setAll(ctx, true) }
+
+// Needed returns the sequences that have been drawn from since the cutover, and that HandOver would leave with a table of the source.
+func (k Keeper) Needed(ctx context.Context) ([]side.Counter, error) {
+	sequences, err := k.Source.LastNumbers(ctx)
+	if sequences = slices.DeleteFunc(sequences, func(c side.Counter) bool { return c.SharedWith == "" }); len(sequences) == 0 {
+		return nil, err
+	}
+	stored, err := k.Target.Counters(ctx)
+	counters := byName(stored)
+	return slices.DeleteFunc(sequences, func(c side.Counter) bool { return !k.current(counters[c.Sequence]) || counters[c.Sequence].Given == 0 }), err
+}
 
 func (k Keeper) setAll(ctx context.Context, finish bool) (err error) {
 	var sequences []side.Counter
@@ -43,12 +55,12 @@ func (k Keeper) changes(stored, sequences []side.Counter, finish bool) (was, now
 	}
 	for _, sequence := range sequences {
 		c := counters[sequence.Sequence]
-		if c.FinishedBy == k.Migration || !finish && k.current(c) {
+		if c.FinishedBy == k.Migration || !finish && k.current(c) || finish && sequence.SharedWith != "" {
 			continue
 		}
-		next := k.join(c, sequence)
+		next, _ := k.join(c, sequence)
 		if finish {
-			next.Spare, next.FinishedBy = nil, k.Migration
+			next.FinishedBy = k.Migration
 		}
 		was, now = append(was, c), append(now, next)
 	}

@@ -17,8 +17,11 @@ type Counter struct {
 	// Last is the furthest number that has been given out or reserved. The next is a Step further, unless that is past End.
 	Last, Step, End int64
 	Cycles          bool
-	// Spare has the reserved numbers that are yet to be given out, and Given counts those that have been, since the cutover that Migration and Epoch name.
-	Spare     []Run
+	// SharedWith names a table that stays on the source and draws from the sequence too, if there is one.
+	SharedWith string
+	// Spare is what a Draw has taken. It is never stored, or a restore would bring it back.
+	Spare []Run
+	// Given counts the numbers that have been reserved since the cutover that Migration and Epoch name.
 	Given     int64
 	Migration string
 	Epoch     uint64

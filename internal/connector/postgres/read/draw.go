@@ -20,11 +20,20 @@ import (
 )
 
 // usableSequences takes the migration's tables, and a sequence's name, which is empty for all. It leaves out those that only other tables use.
+// A table that still has an earlier migration's guard is closed, and so shares none.
 const usableSequences = `
 	WITH planned AS MATERIALIZED (
 		SELECT c.oid FROM unnest($1::text[], $2::text[]) AS t (schema, name)
 		JOIN pg_catalog.pg_namespace n ON nspname = schema::name JOIN pg_catalog.pg_class c ON (relname, relnamespace) = (t.name::name, n.oid))
-	SELECT seqrelid, seqrelid::regclass::text, name, seqincrement, CASE WHEN seqincrement < 0 THEN seqmin ELSE seqmax END, seqcycle
+	SELECT seqrelid, seqrelid::regclass::text, name, seqincrement, CASE WHEN seqincrement < 0 THEN seqmin ELSE seqmax END, seqcycle, (
+		SELECT coalesce(min(t.oid::regclass::text), '') FROM pg_catalog.pg_class t
+		WHERE t.oid = ANY (ARRAY(
+			SELECT adrelid FROM pg_catalog.pg_depend JOIN pg_catalog.pg_attrdef d ON d.oid = objid
+			WHERE (classid, refclassid, refobjid) = ('pg_attrdef'::regclass, 'pg_class'::regclass, seqrelid)
+			UNION ALL SELECT refobjid FROM pg_catalog.pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, seqrelid, 'i')))
+		  AND relkind IN ('r', 'p') AND coalesce(pg_partition_root(t.oid), t.oid) NOT IN (TABLE planned)
+		  AND NOT EXISTS (SELECT FROM pg_catalog.pg_trigger JOIN pg_catalog.pg_proc p ON p.oid = tgfoid
+		                  WHERE tgrelid = t.oid AND pronamespace::regnamespace::text ^@ '_tidemark_'))
 	FROM pg_catalog.pg_sequence JOIN pg_catalog.pg_class s ON s.oid = seqrelid, regexp_replace(seqrelid::regclass::text, '^public[.]', '') AS name
 	WHERE $3 IN ('', name) AND relpersistence <> 't' AND NOT relnamespace::regnamespace::text ^@ '_tidemark' AND has_schema_privilege(relnamespace, 'USAGE')
 	  AND has_sequence_privilege(seqrelid, 'SELECT') AND has_sequence_privilege(seqrelid, 'USAGE, UPDATE')
@@ -58,7 +67,7 @@ func (s *Reader) sequences(ctx context.Context, name string) ([]sequence, error)
 	schemas, tables := catalog.SplitNames(record.Names(record.Apart(s.Config.Tables)))
 	rows, _ := s.Pools.Control.Query(ctx, usableSequences, schemas, tables, name)
 	found, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (q sequence, err error) {
-		err = row.Scan(&q.oid, &q.sql, &q.Sequence, &q.Step, &q.End, &q.Cycles)
+		err = row.Scan(&q.oid, &q.sql, &q.Sequence, &q.Step, &q.End, &q.Cycles, &q.SharedWith)
 		return q, err
 	})
 	if err != nil || len(found) == 0 {
@@ -97,7 +106,7 @@ func (s *Reader) LastNumbers(ctx context.Context) ([]side.Counter, error) {
 	}
 	counters := make([]side.Counter, len(found))
 	for i, q := range found {
-		if goal, marked := goals[q.oid]; marked {
+		if goal, marked := goals[q.oid]; marked && goal > q.Last == (q.Step > 0) {
 			q.Last = goal
 		}
 		counters[i] = q.Counter

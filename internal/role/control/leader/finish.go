@@ -132,6 +132,14 @@ func (c *lastChecks) run(ctx context.Context, report *api.FinishReport) error {
 	if err := c.Schema.RefuseFinishOverIndexes(ctx, now); err != nil {
 		return err
 	}
+	if unseen == nil {
+		err := c.within(ctx, func(ctx context.Context) error { return refuseSharedSequences(ctx, now) })
+		if _, refused := errors.AsType[*api.Refusal](err); refused {
+			return err
+		} else if err != nil {
+			unchecked("the sequences could not be read", err)
+		}
+	}
 	if indexer := now.Sides.Target.As.Indexer; indexer != nil {
 		report.Validated = indexer.Validated()
 		report.Removed = retiredFields(now.Sides.Tables)

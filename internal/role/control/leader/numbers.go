@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/numbers"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
 // handOverCounters leaves the sequences to the target's counters. It comes before the source is retired, which forgets the numbers that replay has brought.
@@ -23,6 +25,23 @@ func (l *Leader) handOverCounters(ctx context.Context, state *plan.State, p *pla
 		return nil
 	}
 	return l.handOver(ctx, state, p, false)
+}
+
+// refuseSharedSequences keeps finish from ending the numbers that the application draws. A counter that went on would give those of a table that stays.
+func refuseSharedSequences(ctx context.Context, now schedule.Situation) error {
+	source, target := now.Sides.Source.As.Noter, now.Sides.Target.As.Schemaless
+	if source == nil || target == nil {
+		return nil
+	}
+	needed, err := numbers.Keeper{Migration: now.State.Migration, Epoch: now.State.Epoch, Source: source, Target: target}.Needed(ctx)
+	if len(needed) == 0 {
+		return err
+	}
+	refusal := &api.Refusal{Message: "cannot finish while the application draws from a sequence that a table outside the migration shares; give that table a sequence of its own, in a range that the other will not reach"}
+	for _, c := range needed {
+		refusal.Reasons = append(refusal.Reasons, fmt.Sprintf("%s also numbers %s", c.Sequence, c.SharedWith))
+	}
+	return refusal
 }
 
 func (l *Leader) handOver(ctx context.Context, state *plan.State, p *plan.Plan, withSource bool) error {
