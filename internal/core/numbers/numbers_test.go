@@ -21,6 +21,9 @@ type sides struct {
 	sourceDown       bool
 	// lossy has some swaps fail, before or after they are made.
 	lossy bool
+	// deaf has the source pass no number that it is told to.
+	deaf  bool
+	draws int
 }
 
 func newSides(last, step, end int64) *sides {
@@ -41,7 +44,7 @@ func (s *sides) Draw(_ context.Context, name string, count int64, after *int64) 
 	} else if name != s.sequence.Sequence {
 		return side.Counter{}, side.ErrNoSequence
 	}
-	if after != nil && ahead(s.sequence, *after) {
+	if s.draws++; after != nil && !s.deaf && ahead(s.sequence, *after) {
 		s.sequence.Last = *after
 	}
 	run := side.Run{First: s.sequence.Last + s.sequence.Step, Count: int64(min(uint64(count), Left(s.sequence)))}
@@ -223,6 +226,17 @@ func TestASourceThatHasGoneBackPassesTheCounter(t *testing.T) {
 	must(t, s.keeper(1).Honour(t.Context(), []side.Counter{s.stored}))
 	if s.sequence.Last < slices.Max(drawn) {
 		t.Errorf("a rollback would go on from %d", s.sequence.Last)
+	}
+}
+
+func TestASourceThatHasGoneBackIsToldOnceOrElseDrawnPastTheCounter(t *testing.T) {
+	for _, deaf := range []bool{false, true} {
+		s := newSides(50, 1, math.MaxInt64)
+		must(t, s.keeper(1).Set(t.Context()))
+		s.sequence.Last, s.deaf = 0, deaf
+		if runs, _, err := s.keeper(1).take(t.Context(), "s", 1); err != nil || runs[0].First != 51 || !deaf && s.draws != 1 {
+			t.Errorf("got %v in %d draws: %v", runs, s.draws, err)
+		}
 	}
 }
 

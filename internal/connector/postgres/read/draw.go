@@ -20,20 +20,19 @@ import (
 )
 
 // usableSequences takes the migration's tables, and a sequence's name, which is empty for all. It leaves out those that only other tables use.
-// A table that still has an earlier migration's guard is closed, and so shares none.
+// A table that an earlier migration has moved shares none.
 const usableSequences = `
 	WITH planned AS MATERIALIZED (
 		SELECT c.oid FROM unnest($1::text[], $2::text[]) AS t (schema, name)
 		JOIN pg_catalog.pg_namespace n ON nspname = schema::name JOIN pg_catalog.pg_class c ON (relname, relnamespace) = (t.name::name, n.oid))
 	SELECT seqrelid, seqrelid::regclass::text, name, seqincrement, CASE WHEN seqincrement < 0 THEN seqmin ELSE seqmax END, seqcycle, (
-		SELECT coalesce(min(t.oid::regclass::text), '') FROM pg_catalog.pg_class t
+		SELECT coalesce(min(regexp_replace(t.oid::regclass::text, '^public[.]', '')), '') FROM pg_catalog.pg_class t
 		WHERE t.oid = ANY (ARRAY(
 			SELECT adrelid FROM pg_catalog.pg_depend JOIN pg_catalog.pg_attrdef d ON d.oid = objid
 			WHERE (classid, refclassid, refobjid) = ('pg_attrdef'::regclass, 'pg_class'::regclass, seqrelid)
 			UNION ALL SELECT refobjid FROM pg_catalog.pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, seqrelid, 'i')))
 		  AND relkind IN ('r', 'p') AND coalesce(pg_partition_root(t.oid), t.oid) NOT IN (TABLE planned)
-		  AND NOT EXISTS (SELECT FROM pg_catalog.pg_trigger JOIN pg_catalog.pg_proc p ON p.oid = tgfoid
-		                  WHERE tgrelid = t.oid AND pronamespace::regnamespace::text ^@ '_tidemark_'))
+		  AND t.oid NOT IN (` + state.MovedTables + `))
 	FROM pg_catalog.pg_sequence JOIN pg_catalog.pg_class s ON s.oid = seqrelid, regexp_replace(seqrelid::regclass::text, '^public[.]', '') AS name
 	WHERE $3 IN ('', name) AND relpersistence <> 't' AND NOT relnamespace::regnamespace::text ^@ '_tidemark' AND has_schema_privilege(relnamespace, 'USAGE')
 	  AND has_sequence_privilege(seqrelid, 'SELECT') AND has_sequence_privilege(seqrelid, 'USAGE, UPDATE')
