@@ -91,7 +91,7 @@ func TestNoNumberIsGivenTwiceAndADeclaredCollectionBlocksNothing(t *testing.T) {
 	if output, code := m.cli.Run("finish"); code == 0 || !strings.Contains(output, "orders_id_seq also numbers archive") {
 		t.Fatalf("finish over a shared sequence: %s", output)
 	}
-	m.did(m.judge().Exec(t.Context(), "CREATE SEQUENCE falling INCREMENT -1 OWNED BY archive.id; ALTER TABLE archive ALTER id SET DEFAULT nextval('falling')"))
+	m.did(m.judge().Exec(t.Context(), "CREATE SEQUENCE falling INCREMENT -1; ALTER TABLE archive ALTER id SET DEFAULT nextval('falling')"))
 	m.settle()
 	m.cli.Must("finish")
 	m.pg.Kill()

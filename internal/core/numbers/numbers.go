@@ -165,12 +165,12 @@ func (k Keeper) reserve(ctx context.Context, c side.Counter, count int64) ([]sid
 	if err == nil && len(drawn.Spare) == 0 {
 		err = ErrExhausted
 	}
-	for swapped := false; err == nil; {
+	for err == nil {
 		if c, err = k.load(ctx, c.Sequence); err != nil || k.own(c) {
 			break
 		}
 		now, runs := k.join(c, drawn)
-		if swapped, err = k.swap(ctx, c, now); swapped {
+		if swapped, err := k.swap(ctx, c, now); swapped || err != nil {
 			return runs, now, err
 		}
 	}
