@@ -23,6 +23,8 @@ Only the third was built, so the others have no figures.
 - **It draws, and does not `setval`.** That needs no lock and no ownership, and is right beside other sessions and caches.
 - **A draw writes a message to the log.** `nextval` logs once in 32 calls, so a commit might otherwise wait for no standby.
 - **A counter takes no run that is not past its last number,** and tells the source to pass that first. So a failover to a standby that lagged repeats nothing. The leader does the same before a rollback.
+- **Spare numbers are kept in the gateway's memory.** They were first stored in the counter, where every gateway could use them in an outage. A restore brought them back, and 2 was followed by 2. The sequence cannot show such a restore, since it stands at the counter's last number either way. The price is that a gateway which starts while PostgreSQL is down has none.
+- **A shared sequence is not handed over.** To split its range would need its owner's rights, and would take a `bigint` past what JavaScript can count. So `finish` is refused if the application draws from it, and otherwise leaves it to PostgreSQL.
 - **Spare numbers end with their cutover,** since the sequence may be restarted while PostgreSQL is live.
 
 With MongoDB killed after 1,500,000 numbers, and `--skip-numbers 0`, the sequence went on from 2,120,011.
