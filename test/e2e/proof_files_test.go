@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/local"
 	"github.com/tidemark/tidemark/internal/role/node"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 )
@@ -55,16 +56,8 @@ func eachDamage(t *testing.T, replicas string, expect func(r *proofRig, damaged 
 				}
 				for _, verb := range []string{"cutover", "rollback"} {
 					r.Ready()
-					// A node that stops puts all that it holds in its files. Were one of Pebble's
-					// damaged while it ran, a compaction might mend that from the cache.
 					victim := r.Role(nodes)[0]
-					check(t, victim.Stop())
-					path, bytes := largestDataFile(t, victim.Dir)
-					running := filepath.Ext(path) == ".pages"
-					if running {
-						check(t, victim.Start())
-						r.Must("verify", "--full")
-					}
+					path, bytes, running := r.fileToDamage(victim)
 					t.Logf("%s, with the %s live", filepath.Base(path), r.Status().Live)
 					began := time.Now()
 					if check(t, harm(path, bytes)); !running {
@@ -78,6 +71,23 @@ func eachDamage(t *testing.T, replicas string, expect func(r *proofRig, damaged 
 					switchOver(t, r.Cluster, verb)
 				}
 			})
+		}
+	}
+}
+
+// fileToDamage returns a node's largest file, and leaves the node stopped unless that is one of pages.
+// A node that stops puts all that it holds in its files. Were one of Pebble's damaged while it ran, a compaction might mend that from the cache.
+func (r *proofRig) fileToDamage(victim *local.Node) (path string, bytes int64, running bool) {
+	for {
+		check(r.t, victim.Stop())
+		if path, bytes = largestDataFile(r.t, victim.Dir); filepath.Ext(path) != ".pages" {
+			return path, bytes, false
+		}
+		check(r.t, victim.Start())
+		r.Must("verify", "--full")
+		// A node that starts moves the rows out of a file that has come to hold mostly replay, and removes that.
+		if _, err := os.Stat(path); err == nil {
+			return path, bytes, true
 		}
 	}
 }
