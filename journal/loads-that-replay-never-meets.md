@@ -22,7 +22,7 @@ A taken `_id` counts as stored, but only with a majority [`duplicateNeedsMajorit
 
 **The notes** are pages of keys on the lane's shard, which commit with its cursor [`notesCommitWithCursor`]. A lane remembers some thousands of committed keys, so a hot key is noted once [`rememberOnlyCommitted`].
 
-**The landing** is one `renameCollection` [`replaceInOneStep`], with both UUIDs [`renameNamesItsOwn`, `renameNamesTheReplaced`]. Only then do the lanes stop noting [`noteUntilRenamed`], and only after another barrier may they take their notes [`lastNoteBeforeFirstRead`].
+**The landing** is one `renameCollection` [`replaceInOneStep`], with both UUIDs [`renameNamesItsOwn`, `renameNamesTheReplaced`]. If its answer is lost, a look at the catalog is no proof, since an election could undo it, so a write that names the UUID must reach a majority. Only then do the lanes stop noting [`noteUntilRenamed`], and only after another barrier may they take their notes [`lastNoteBeforeFirstRead`].
 
 **The re-read** is done by the lane between two batches, with the code that reads embedded rows. It writes each row whole or deletes it [`deleteAbsentKeys`], on the cursor at which it read [`compareCursor`].
 The same transaction removes the pages, or fails [`pageMustExist`], and the cursor tells how far ahead the read was [`cursorTellsOfRead`]. A row that the target has already, because it was loaded after its change, is not written. A read that fails or takes 2 s is put off, so a locked table does not stop the lane's others.

@@ -1,11 +1,13 @@
 package mongo
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
@@ -199,4 +201,23 @@ func stagingIsGivenUp(t *testing.T, c *mongotest.Cluster) {
 	f.require(err == nil && len(f.stagingNames()) == 0 && catalog[f.side.NotesName()].Name == "", "an abort has left %q: %v", slices.Sorted(maps.Keys(catalog)), err)
 	kept, err := f.admin.Collection(shape.AbortedShelf.Holding(catalog, f.table.Collection)[0].Name).CountDocuments(f.ctx, store.Doc())
 	f.require(err == nil && kept == 5, "an abort has kept %d rows of the copy: %v", kept, err)
+}
+
+func TestRenameThatOnlyThePrimaryHasIsNotDone(t *testing.T) {
+	t.Parallel()
+	c := mongotest.New(t, mongotest.Options{Members: 2, CacheGiB: 0.25})
+	f := staged(t, c, 1000)
+	v, err := f.side.View(f.ctx)
+	f.ok(err)
+	primary, err := c.Sets[0].Primary(f.ctx)
+	f.ok(err)
+	secondary := c.Sets[0].Members[1-slices.Index(c.Sets[0].Members, primary)]
+	f.okay(secondary.Run(f.ctx, store.Doc("fsync", 1, "lock", true)))
+	f.okay(primary.Run(f.ctx, store.Doc("renameCollection", f.side.Namespace(f.stagingNames()[0]), "to", f.side.Namespace(f.table.Collection), "dropTarget", true, "writeConcern", store.Doc("w", 1))))
+	brief, cancel := context.WithTimeout(f.ctx, time.Second)
+	defer cancel()
+	early, _ := f.side.HasRenamed(brief, f.side.CollectionOf(f.table), v.Staged[0])
+	f.okay(secondary.Run(f.ctx, store.Doc("fsyncUnlock", 1)))
+	done, err := f.side.HasRenamed(f.ctx, f.side.CollectionOf(f.table), v.Staged[0])
+	f.require(!early && done, "the rename counted without a majority: %v, and with one: %v, %v", early, done, err)
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
+	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/placement"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -123,7 +124,10 @@ func (s *Shaper) HasRenamed(ctx context.Context, c *store.Collection, g store.St
 	case err != nil:
 		return false, err
 	case own != nil && own.Equal(g.UUID):
-		return true, nil
+		// An election could still undo what one primary shows. This deletes nothing, and is answered only once a majority has the rename.
+		nothing := store.Doc("q", store.Doc("_id", bson.MinKey{}, documents.MarkField, false), "limit", 0)
+		_, err := store.Durably(ctx, s.DB, store.Doc("delete", c.Name(), "deletes", bson.A{nothing}, "collectionUUID", g.UUID))
+		return err == nil, err
 	case own == nil || !own.Equal(g.Replaces): // the log shows that, and the table is copied again
 		return false, fmt.Errorf("collection %q: %w", c.Name(), ErrDroppedInCopy)
 	case staging != nil && staging.Equal(g.UUID):
