@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 )
 
 const (
@@ -123,6 +124,12 @@ func (s scenario) play(ctx context.Context, t *trial, m tool) error {
 	_, aborts := m.(*tidemark)
 	if err == nil && aborts && !t.finished {
 		err = errors.Join(m.pause(ctx, true), t.check(ctx))
+		if err == nil {
+			fmt.Fprintln(os.Stderr, "every value is equal")
+		}
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "cleaning up after:", err)
 	}
 	if err = errors.Join(err, m.close(ctx)); err == nil && !aborts {
 		err = t.check(ctx)

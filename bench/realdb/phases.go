@@ -73,7 +73,9 @@ func (l *timeline) endPhase() {
 	res := l.elapsed(written - l.written)
 	p.Seconds, p.Writes, p.CPUSeconds, l.written = res.Seconds, res.Rows, res.CPUSeconds, written
 	p.Reads, p.Updates = *delayOf(&l.reads), *delayOf(&l.updates)
-	fmt.Fprintf(os.Stderr, "%s: %.1f s, %.0f writes/s\n", p.Name, p.Seconds, res.RowsPerSecond)
+	// The table comes only after the cleaning up, which takes minutes on a large cluster.
+	fmt.Fprintf(os.Stderr, "%s: %.1f s, %.0f writes/s; p50 and p99 in ms: reads %.1f, %.1f, updates %.1f, %.1f\n", p.Name, p.Seconds, res.RowsPerSecond,
+		1e3*p.Reads.P50Seconds, 1e3*p.Reads.P99Seconds, 1e3*p.Updates.P50Seconds, 1e3*p.Updates.P99Seconds)
 }
 
 // current returns the phase that is under way.
