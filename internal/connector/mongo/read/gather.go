@@ -3,12 +3,14 @@ package read
 import (
 	"context"
 	"slices"
+	"time"
 
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 	"go.mongodb.org/mongo-driver/v2/mongo/readconcern"
 
 	"github.com/tidemark/tidemark/internal/base/fanout"
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
+	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -20,7 +22,7 @@ func (s *Reader) onlyConfirms(request side.LookupRequest) bool {
 // Gather implements side.Gatherer. It saves queries where replay reads back what it wrote.
 func (s *Reader) Gather(ctx context.Context, requests []side.LookupRequest) (entries []side.Entry, _ side.Positions, _ error) {
 	if slices.ContainsFunc(requests, func(r side.LookupRequest) bool { return !s.onlyConfirms(r) }) {
-		return side.LookupEach(ctx, s, requests)
+		return s.lookUpTogether(ctx, requests)
 	}
 	durable := slices.ContainsFunc(requests, func(r side.LookupRequest) bool { return !r.Glance })
 	matchers := make([]*matcher, len(requests))
@@ -52,6 +54,41 @@ func (s *Reader) Gather(ctx context.Context, requests []side.LookupRequest) (ent
 		entries = append(entries, m.entries()...)
 	}
 	return entries, nil, nil
+}
+
+// lookUpTogether reads for many requests from one snapshot. Each reading of the clock is a write on every shard, and only lookups that run at once would share one.
+func (s *Reader) lookUpTogether(ctx context.Context, requests []side.LookupRequest) ([]side.Entry, side.Positions, error) {
+	if len(requests) <= side.LookupsInFlight || slices.ContainsFunc(requests, func(r side.LookupRequest) bool {
+		return s.onlyConfirms(r) || r.Sample != requests[0].Sample || r.Sample && len(r.AsOf) > 0
+	}) {
+		return side.LookupEach(ctx, s, requests)
+	}
+	now, err := s.Clock.Now(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	at := snapshotReader{s, store.TimedReading{Commit: now, At: time.Now()}}
+	if requests[0].Sample {
+		return side.LookupEach(ctx, at, requests)
+	}
+	entries, _, err := side.LookupEach(side.OnReplicas(ctx, false), at, requests)
+	if err != nil {
+		return nil, nil, err
+	}
+	high, err := s.Head(ctx, 0) // each shard logs its part of a transaction a little after that is visible
+	return entries, side.Positions{0: high}, err
+}
+
+// snapshotReader looks keys up as of one reading of the clock, and gives no watermark.
+type snapshotReader struct {
+	*Reader
+	reading store.TimedReading
+}
+
+func (s snapshotReader) Lookup(ctx context.Context, request side.LookupRequest) ([]side.Entry, side.Positions, error) {
+	return s.lookUpAt(ctx, request, func(read func(context.Context) error) (side.Positions, error) {
+		return nil, s.Secondaries.read(ctx, func(ctx context.Context) error { return s.AtReading(ctx, s.reading, read) })
+	})
 }
 
 // findDurable makes a read that a deposed primary cannot answer.

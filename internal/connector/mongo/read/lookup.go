@@ -16,11 +16,20 @@ import (
 )
 
 // Lookup reads the keys from one snapshot, and maps every document back.
-func (s *Reader) Lookup(ctx context.Context, request side.LookupRequest) (entries []side.Entry, high side.Positions, err error) {
+func (s *Reader) Lookup(ctx context.Context, request side.LookupRequest) ([]side.Entry, side.Positions, error) {
 	if s.onlyConfirms(request) {
 		return s.Gather(ctx, []side.LookupRequest{request})
 	}
-	high, err = s.atSnapshot(ctx, request.Sample, request.AsOf, func(ctx context.Context) error {
+	return s.lookUpAt(ctx, request, func(read func(context.Context) error) (side.Positions, error) {
+		return s.atSnapshot(ctx, request.Sample, request.AsOf, read)
+	})
+}
+
+// onSnapshot runs reads on some snapshot, and returns its high watermark if one is needed.
+type onSnapshot func(read func(context.Context) error) (side.Positions, error)
+
+func (s *Reader) lookUpAt(ctx context.Context, request side.LookupRequest, at onSnapshot) (entries []side.Entry, high side.Positions, err error) {
+	high, err = at(func(ctx context.Context) error {
 		r, err := s.newReader(ctx, request.Table, request.KeysOnly)
 		if err == nil {
 			entries, err = r.lookup(ctx, membersFor(ctx, r.collection).Hashing(request.Hash), request)
