@@ -13,6 +13,7 @@ Each entry is one design decision, with the options, their numbers and the choic
 - [Four changes to replay over many tables, timed together](four-changes-to-replay-over-many-tables.md)
 - [The connectors, split by job](connectors-split-by-job.md)
 - [The merged build, timed against v0.6.0](the-merge-against-the-release.md)
+- [Where the time goes in the main job, on 32 machines](where-the-time-goes.md)
 - [Few lanes and one shard for a quiet table](placing-many-tables.md)
 - [A cursor for each lane, not a position in each document](lane-cursors.md)
 - [A side's capabilities are found once, when it is opened](capabilities-found-at-open.md)
