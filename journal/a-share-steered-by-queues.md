@@ -40,3 +40,41 @@ As built, over nine seeds:
 
 With noise of 30% a late version had 26% in the middle seed and 192% in the worst, since it sometimes ran into the overload. Where replay adds 10%, the whole is 14%.
 When production doubles, the share is at or near the floor within 2 s in all 36 runs, and it regains at least half of its former size within 10 s of the halving. That was not timed on real servers.
+
+## Against the earlier brake
+
+All runs are `tidemark bench slowdown --rounds 1` on a quiet VM of 32 cores, in turn, with default settings. Growth is of p99, reads / writes, in percent, against stretches with no migration.
+The built-in source had 4 cores under 9,000 writes and 45,000 reads a second (`scripts/slowdown`, 1.5 M rows). PostgreSQL had 4 under 18,000 calls of pgbench (`BenchmarkLonePostgres`), and its accounts were widened to 300 B.
+The controls were within 12 points on a lone PostgreSQL, 29 with a standby, and 68 on the built-in source.
+
+| | The earlier brake, `da9b452c` | The share, `7def3756` |
+|---|---|---|
+| Built-in: to ready, s | 12.8, 11.8, 11.2 | 12.1, 16.2, 12.5 |
+| Its growth | 72 / 75; 21 / 29; -10 / -15 | 22 / 30; 53 / 37; 58 / 53 |
+| A lone PostgreSQL: MB/s in the first 15 s | 4, 6, 4 | 10, 7, 11 |
+| Its growth | 282 / 236; 184 / 170; 234 / 189 | 324 / 253; 1,517 / 762; 333 / 267 |
+| Its growth with the start and replay alone | 45 / 67; 64 / 100; 32 / 65 | 55 / 97; 75 / 108; 97 / 109 |
+| With a standby: to ready, s | | 13.9, 14.1, 13.7 |
+| The same with the throttle off | | 12.3, and twice not within 14 |
+| Their growth | | 259 / 194; 302 / 178; 816 / 515. Off: 267 / 195; 343 / 194; 458 / 327 |
+
+The host withheld 80 s of the cores' time in the share's second run, and 53 s in its third, against at most 9 s in the brake's. The share's runs were also 1.7 times as long.
+
+**The share was kept for its speed on PostgreSQL and for its end, and not for its p99.** It copies a lone PostgreSQL about twice as fast, at a p99 that was about a fifth higher in two runs and far higher in one.
+On the built-in source the two cannot be told apart, and the share had the slowest run. In one run of 900 tables under 80,000 writes a second, the throttle no longer set the pace.
+
+**The first version lost.** It let the queues grow by the limit and half of their jitter. On the built-in source it read 46, 20 and 45 MB/s against the brake's 75, 67 and 80, and p99 still grew by 31% to 119%.
+The mean wait there moved between 7 and 13 ms whatever the share was. So the queues are now a coarse guard, at twice the jitter for two ticks in a row, and the fine work is left to p99.
+
+## The goals that are missed, and what limits them
+
+| Goal | Measured | Limit |
+|---|---|---|
+| With a standby: 1.1 times as long, and 10% | The time is as with no throttle, since none applies. p99 tripled or worse | No bulk read reaches the primary there, so no share could help. A lone one at 4 MB/s tripled too |
+| A lone PostgreSQL: 28 MB/s, and 10% beyond replay's | 7 to 11 MB/s, and over 200% beyond | After about 7 s the work used a quarter of its share. With a standby and no brake it made 18 to 21 MB/s. Replay alone adds 32% to 109% |
+| Built-in: twice as long, and 10% | Four times the 3.0 to 3.8 s of no throttle, which multiplies p99 by 5 to 16 | The readers get only idle time, about 80 MB/s, under either design. At 20 MB/s p99 still grew by 45% |
+| Everything on one machine | Not timed | While production has room no brake applies, as before |
+
+**What triples PostgreSQL's p99 is not found.** It comes with any copy, wherever that reads, and the probes' mean does not show it: that stayed at about 0.3 ms. The target's members share the VM's host, which may be the cause.
+Two of Tidemark's own statements are suspects too, since a request can wait behind them. In 19 s the count of free connections ran 400 to 1,100 times, for 1 ms each, and the catalog's version 105 times, for 3.6 ms.
+Under the earlier brake they took more of the server's time than the scans did. Neither was changed.
