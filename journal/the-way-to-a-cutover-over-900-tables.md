@@ -28,6 +28,9 @@ That took 70 ms of the primary shard's CPU and 25 of the config server's. A plai
 3. **Tables that are loaded leave the copy, twice.** They have been through all its steps, indexes included, so the state has no third kind of table, which is what ended [the earlier trailing sweep](the-sweep-trails-the-copy.md). It is done only while collections are still being made.
 4. **The audit reads a whole piece in one scan.** Beside production each 48 KiB had been a scan, with two queries of the catalog.
 
+A leader may die between a collection's `create` and the end of its `shardCollection`. The next one at first replaced that collection, as it does any that is sharded wrongly.
+Only the old UUID stops a late replacement, and the first leader's command keeps that UUID, so an empty collection could have taken a loaded one's place. The wipe now shards it where it is.
+
 | Not built | Why |
 |---|---|
 | Leave the coldest tables unsharded | It would save most of the commands. But they would all lie on one shard, and the balancer could not split one that grows |

@@ -7,6 +7,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/placement"
@@ -34,14 +35,23 @@ func smallTablesLieOnOneShardEach(t *testing.T, c *mongotest.Cluster) {
 	f.ok(f.admin.CreateCollection(f.ctx, "t50"))
 	f.config.Placement, problems, err = f.open().Arrange(f.ctx, sizes)
 	f.require(err == nil && len(problems) == 0 && len(f.config.Placement.Small) == len(tables)-1, "%d tables are placed: %v, %+v", len(f.config.Placement.Small), err, problems)
-	f.config.Tables = f.config.Tables[:4]
+	f.config.Tables = f.config.Tables[:5]
 	f.side = f.open()
 	f.ok(f.side.Prepare(f.ctx))
 	f.ok(f.side.SetCursors(f.ctx, 0, side.Cursors{{Index: f.side.LaneOf(tables[0], f.put(account(1, 0, "")).Key)}: {Generation: 1}}))
 	f.replay(f.put(account(1, 0, "")))
 	catalog, err := f.side.Catalog(f.ctx)
 	f.require(err == nil && catalog["accounts"].Name == "", "the start or replay has made a small table's collection: %v", err)
+	// A leader that dies between a collection's two commands leaves this, and its shardCollection may still be running.
+	halfMade := f.admin.Collection("t3")
+	f.ok(f.admin.CreateCollection(f.ctx, halfMade.Name()))
+	born, err := call.UUID(f.ctx, halfMade)
+	f.ok(err)
 	f.copying()
+	now, err := call.UUID(f.ctx, halfMade)
+	f.require(err == nil && now.Equal(*born), "a half-made collection was replaced, by a rename that could as well come after the copy: %v", err)
+	reports, err := f.side.ShardingReports(f.ctx, halfMade.Name())
+	f.require(err == nil && reports[halfMade.Name()][0].Key != nil, "it was left unsharded: %v", err)
 	_, err = f.admin.Collection("accounts").InsertOne(f.ctx, store.Doc("_id", int64(-1), "balance", "none"))
 	f.require(err != nil, "a cutover would have to give the collection its validator")
 	config := c.Admin.Database("config")
@@ -50,7 +60,7 @@ func smallTablesLieOnOneShardEach(t *testing.T, c *mongotest.Cluster) {
 		f.ok(err)
 		return n
 	}
-	for shard, table := range f.config.Tables {
+	for shard, table := range f.config.Tables[:4] {
 		guards, filter := f.side.Guards.On(shard)
 		name, err := shape.ShardOf(f.ctx, guards, filter)
 		f.ok(err)

@@ -72,15 +72,33 @@ func (s *Shaper) Refit(ctx context.Context, tables []*record.Table, step store.G
 		return store.Ignoring(err, store.CodeUnknownStage) // before 8.0.10, a misfit halts at its indexes
 	}
 	for _, t := range tables {
-		key, err := ShardKeyIn(reports[t.Collection])
-		if c := s.CollectionOf(t); err == nil && !isShardedAsPlaced(c, key) {
-			err = s.replace(ctx, c, reports[t.Collection][0].Info.UUID, key, step)
-		}
-		if err != nil {
+		if err := s.refit(ctx, s.CollectionOf(t), reports[t.Collection], step); err != nil {
 			return fmt.Errorf("table %q: %w", t.Name, err)
 		}
 	}
 	return nil
+}
+
+func (s *Shaper) refit(ctx context.Context, c *store.Collection, report []ShardingReport, step store.Gate) error {
+	key, err := ShardKeyIn(report)
+	if err != nil || isShardedAsPlaced(c, key) {
+		return err
+	}
+	// An earlier leader may have made this one, and still be sharding it. That keeps its UUID, so nothing would stop a replacement that came after the copy.
+	if _, small := s.Config.Placement.Small[c.Table.Name]; small && key == nil {
+		if err := s.createCollection(ctx, c.Name(), shardKeyFor(c)); err != nil {
+			return err
+		}
+		reports, err := s.ShardingReports(ctx, c.Name())
+		if err != nil {
+			return err
+		}
+		report = reports[c.Name()]
+		if key, err = ShardKeyIn(report); err != nil || isShardedAsPlaced(c, key) {
+			return err
+		}
+	}
+	return s.replace(ctx, c, report[0].Info.UUID, key, step)
 }
 
 // replace renames a new collection over an old one. The log can tell that from
