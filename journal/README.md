@@ -461,6 +461,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [The history kept a foreign write's key](the-history-kept-a-foreign-writes-key.md)
 - [Tests that leaned on what MongoDB happens to choose](tests-that-leaned-on-mongodbs-choices.md)
 - [The suite starved its own tests](the-suite-starved-its-own-tests.md)
+- [Races in the tests on real databases are found by slowing the nodes down](amplifying-the-races-between-nodes.md)
 - [The validator took values that no row can hold](the-validator-took-values-of-no-row.md)
 - [The way back made a round trip for each table](the-way-back-over-many-tables.md)
 - [Any server that was not in recovery passed for the primary](two-postgresql-primaries.md)
