@@ -41,6 +41,24 @@ As built, over nine seeds:
 With noise of 30% a late version had 26% in the middle seed and 192% in the worst, since it sometimes ran into the overload. Where replay adds 10%, the whole is 14%.
 When production doubles, the share is at or near the floor within 2 s in all 36 runs, and it regains at least half of its former size within 10 s of the halving. That was not timed on real servers.
 
+### In the earlier brake's scenes
+
+A second reader ran the earlier brake's tests on the share, with their bounds, over 12 seeds. There the server has cores to spare, and harm is in proportion to the work. The share misses five, which are known issues.
+
+| Scene: middle seed, and worst | Bound | The earlier brake | The share |
+|---|---|---|---|
+| Full speed adds 50%, with no noise | 12%, 25% | 9%, 9% | 8%, 9% |
+| The same with noise of 30% | 12%, 25% | 10%, 14% | **22%, 36%**, at twice the speed |
+| A tenth of the requests are delayed | 15% | 8%, 10% | **24%, 26%** |
+| Harm of elevenfold that fades over 2 s | 5 times, in one seed | 5.2, 6.9 | **6.2, 7.3** |
+| Replay adds 10% | 15% | 19%, 21% | **15.1%, 18%** |
+| Everything slows fivefold: the speed that is left | 75% | 90%, 89% | **69%, 38%** |
+
+The nine seeds above also flatter it. With noise of 20% on the busy server, 60 seeds give 18% in the middle, and nine of them give over 100%, up to 846%.
+
+- **Cutting the ceiling in proportion to p99's excess** took the delay of few requests to 17%, and made harm of other origin cost more. It was dropped.
+- **A sounding takes harm that is still fading for the base.** Repeating it after any fall took that scene to 1.8 times, but made recovery slow and overload more common.
+
 ## Against the earlier brake
 
 All runs are `tidemark bench slowdown --rounds 1` on a quiet VM of 32 cores, in turn, with default settings. Growth is of p99, reads / writes, in percent, against stretches with no migration.
