@@ -11,6 +11,9 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
+// errCopyDropped says that an abort has left no copy, as it does of a small table.
+var errCopyDropped = errors.New("the copy has been dropped")
+
 // SetAborting says whether an abort may have renamed MongoDB's collections. The samples and Leftovers then follow them.
 func (l *Load) SetAborting(aborting bool) {
 	if v, ok := l.viewers[side.Target].(*mongoViewer); ok {
@@ -42,9 +45,12 @@ func (v *mongoViewer) locate(ctx context.Context, db *mongo.Database, table stri
 	}
 	either := bson.Regex{Pattern: fmt.Sprintf(`^(%[1]s|_tidemark_aborted\.%[1]s\.[0-9a-f]+)$`, table)}
 	names, err := db.ListCollectionNames(ctx, bson.M{"type": "collection", "name": either})
-	if err != nil {
+	switch {
+	case err != nil:
 		return "", err
-	} else if len(names) != 1 {
+	case len(names) == 0:
+		return "", errCopyDropped
+	case len(names) > 1:
 		return "", fmt.Errorf("want one collection with the copy of %s, and there are %q", table, names)
 	}
 	return names[0], nil

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -84,7 +85,9 @@ func (l *Load) contents(ctx context.Context, role side.Role, everyLeg bool) (all
 				legs[id] = append(legs[id], &leg{}) // Nobody wrote it, so the key counts as torn.
 			}
 		})
-		if err != nil {
+		if errors.Is(err, errCopyDropped) {
+			clear(legs)
+		} else if err != nil {
 			return nil, fmt.Errorf("read %s on the %s: %w", table, role, err)
 		}
 		for id, stored := range legs {
