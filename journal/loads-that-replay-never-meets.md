@@ -94,7 +94,9 @@ An index or a validator that comes during the load is carried over. A zone that 
 
 ## What is left
 
+- A row that goes back breaks P1's order, though only on a closed side. A drill with every table staged saw a counter fall from 48 writes to 30 under lag, and failed *stored order*. The first design's hold would end that.
+  The same drills killed and froze leaders, workers, routers and primaries around the inserts, the renames and the re-reads, and ended with every value equal.
 - The staging collection is closed as `_tidemark` is, by its name and the write block. An administrator's write there is not on the record of foreign writes. The sweep finds it as drift, unless a re-read has replaced it.
 - Until a table lands, the target has only the keys of its changes. If the source loses those, no copy has them.
-- The model follows one key and one lane. It lacks restores, the way back, and several shards in one rename. No primary has been killed during a rename.
+- The model follows one key and one lane. It lacks restores, the way back, and several shards in one rename.
 - A table notes from the start of the copy, though its scan may begin hours later. Noting only the ranges whose scan has begun would halve the re-read.
