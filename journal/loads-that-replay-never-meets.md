@@ -75,6 +75,15 @@ The hold costs little while replay keeps up, so it stays. The late index saves a
 MongoDB's CPU fell from 144 to 114 µs a row. But the throttle held the copy for 33 s, and writing all the keys that had changed meanwhile then took 11 s.
 Most of those rows had been loaded after their change. That is why a lane now reads the target first, and why the threshold was raised from 150,000 rows.
 
+A later series, with that read and a faster throttle, ran while the host withheld 2 to 9 of the cores. It suggests that the lower threshold would pay, but is too uneven to show it.
+
+| `peak-large`, seconds from `start` | Staged from 150,000 rows | Not staged |
+|---|---|---|
+| Cores withheld: 9 and 7 | All loaded, and still reading again at 59 | Still loading at 59 |
+| Cores withheld: 3 and 4 | Copied in 24, and ready in 43 | Copied in 46, and not ready in 58 |
+
+In that series the narrow rows took 13.9 s staged and 15.2 s with v0.6.0, and were ready in 17.6 and 20.5 s.
+
 ## Which tables
 
 The 64 largest of those with a million rows or 1 GiB at `start`. Each has an entry in a document that batches read, hence the 64.
