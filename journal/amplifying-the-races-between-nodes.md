@@ -32,7 +32,7 @@ Several ran at once, so the last column is read from each failure's logs.
 | Product: a node that has yet to hear | 1 | A worker's watch saw an abort drop the copy, and reported a foreign write. The next `start` listed it among the kept rows | The record takes no truncation once the migration is over |
 | Test: the gateway has yet to hear | 2 | One waited for an answer that the target's fence gives, and then expected one that needs the gateway's new view. The walkthrough asked for the route straight after `cutover` | Each waits for the gateway |
 | Starved by the overbooking | 1 | A rollback's freeze took 2.2 s at a load of 230. Each shard spins on a core while a build is held | The rig asks for those cores |
-| The amplifiers, as far as we can tell | 1 | A write straight after two `ALTER`s outlasted the gateway's hold of 4 s, with late edits, late routes and a load of 200 | None. It is still a bound on time in `TestAChildsOtherForeignKeyAndItsNewColumnHoldOnTheWayBack` |
+| The amplifiers, as far as we can tell | 1 | A write straight after two `ALTER`s outlasted the gateway's hold of 4 s, with late edits, late routes and a load of 200 | The test asks again, but only after a hold that has run out. With routes 5 s late it failed before, and now passes |
 
 ## Wrong guesses
 

@@ -259,7 +259,7 @@ func TestAChildsOtherForeignKeyAndItsNewColumnHoldOnTheWayBack(t *testing.T) {
 	m.insert("zips", bson.M{"_id": 2})
 
 	m.asAdmin("ALTER TABLE items ADD memo text", "ALTER TABLE bills ADD memo text")
-	m.expectReply(`"memo":"new"`, gatewayOp("update", "items", 1, `"memo": "new"`), gatewayOp("update", "bills", 1, `"memo": "too"`))
+	m.expectReplyOnceFollowed(`"memo":"new"`, gatewayOp("update", "items", 1, `"memo": "new"`), gatewayOp("update", "bills", 1, `"memo": "too"`))
 	m.rollback()
 	m.wantRows("SELECT b.memo, i.memo, code FROM bills b JOIN items i ON bill = b.id JOIN levies ON item = i.id WHERE i.id = 1", "(too,new,vat)")
 }

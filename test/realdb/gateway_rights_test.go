@@ -29,6 +29,19 @@ func (m *migration) expectReply(want string, ops ...string) {
 	}
 }
 
+// expectReplyOnceFollowed is expectReply straight after a change of schema. It asks again only if the gateway has held the transaction for as long as it may.
+func (m *migration) expectReplyOnceFollowed(want string, ops ...string) {
+	m.Helper()
+	var reply string
+	clitest.Eventually(m, "the change to be followed", func() bool {
+		reply = m.transact(ops...)
+		return !strings.Contains(reply, "no side took the transaction within")
+	})
+	if !strings.Contains(reply, want) {
+		m.Errorf("%.300s\n got %.300s, want %s", ops, reply, want)
+	}
+}
+
 const forbidden = `"code":"forbidden"`
 
 func TestGatewayHasTheApplicationsRightsAndNoMore(t *testing.T) {
