@@ -68,12 +68,14 @@ func (l *landed) left() (keys, largest int) {
 func TestNotedKeysAreReadAgainWhileTheyChange(t *testing.T) {
 	story(t, memside.Options{Partial: true, BatchChanges: 1}, memside.Options{}, func(t *testing.T, p *memtest.Pair) {
 		ctx, stop := context.WithCancel(t.Context())
-		go func() { _ = p.Replay(ctx) }()
+		var replaying sync.WaitGroup
+		replaying.Go(func() { _ = p.Replay(ctx) })
 		p.Put(1, 1)
 		p.Put(2, 1)
 		p.Put(4, 1)
 		time.Sleep(aWhile)
 		stop()
+		replaying.Wait()
 		// The lane passes these as it notes them.
 		p.Do(p.PutOp(1, 2), p.DeleteOp(2), p.PutOp(3, 2))
 		head, err := p.Live.Head(t.Context(), 0)
