@@ -40,6 +40,7 @@ func TestPlacement(t *testing.T) {
 		"AStagedTableLands":                  stagedTableLands,
 		"TooManyNotesLandATableEarly":        tooManyNotesLandATableEarly,
 		"StagingIsGivenUp":                   stagingIsGivenUp,
+		"StagingReplacesNoLiveCollection":    stagingReplacesNoLiveCollection,
 		"ManyRowsAreIndexedBySeveralBuilds":  manyRowsAreIndexedBySeveralBuilds,
 		"ALateLaneFailsNoOtherOfItsGroup":    lateLaneFailsNoOther,
 		"AnUpdateOfAMissingDocumentMakesIt":  updateMakesMissingDocument,

@@ -164,6 +164,9 @@ func stagingIsGivenUp(t *testing.T, c *mongotest.Cluster) {
 	f.replay(f.puts(manyAccounts(5, 1))...)
 	v, err := f.side.View(f.ctx)
 	f.ok(err)
+	resharded := v.Staged[0]
+	resharded.Replaces.Data = make([]byte, len(resharded.UUID.Data))
+	wantHalt(f.side.RenameStaging(f.ctx, f.side.CollectionOf(f.table), resharded))
 	f.ok(move(2, side.GateWiped))
 	left, err := f.admin.Collection(f.side.NotesName()).CountDocuments(f.ctx, store.Doc())
 	f.require(err == nil && left == 0 && len(f.stagingNames()) == 0, "a wipe has left %d pages and %q: %v", left, f.stagingNames(), err)
@@ -201,6 +204,18 @@ func stagingIsGivenUp(t *testing.T, c *mongotest.Cluster) {
 	f.require(err == nil && len(f.stagingNames()) == 0 && catalog[f.side.NotesName()].Name == "", "an abort has left %q: %v", slices.Sorted(maps.Keys(catalog)), err)
 	kept, err := f.admin.Collection(shape.AbortedShelf.Holding(catalog, f.table.Collection)[0].Name).CountDocuments(f.ctx, store.Doc())
 	f.require(err == nil && kept == 5, "an abort has kept %d rows of the copy: %v", kept, err)
+}
+
+// A live target that is restored to the time of its copy, and then taken as it is, is in this state.
+func stagingReplacesNoLiveCollection(t *testing.T, c *mongotest.Cluster) {
+	f := staged(t, c, 1000)
+	f.okay(f.side.Load(f.ctx, f.loadOf(manyAccounts(5, 0)...)))
+	f.moveFence(side.Sealed, side.Live)
+	live := f.admin.Collection(f.table.Collection)
+	f.okay(live.InsertOne(f.ctx, store.Doc("_id", int64(7), "balance", int64(7))))
+	f.ok(f.side.Retire(f.ctx, true))
+	err := live.FindOne(f.ctx, store.Doc("_id", int64(7))).Err()
+	f.require(err == nil && len(f.stagingNames()) == 0, "the end has left %q, and a read of the live write gives %v", f.stagingNames(), err)
 }
 
 func TestRenameThatOnlyThePrimaryHasIsNotDone(t *testing.T) {

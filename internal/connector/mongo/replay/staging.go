@@ -237,6 +237,10 @@ func (s *Receiver) RenameStaged(ctx context.Context, tables []*record.Table) (re
 	if tables = s.mayBeStaged(tables); len(tables) == 0 {
 		return nil, nil
 	}
+	// A restore can bring records back to a live side, whose writes a rename would drop.
+	if v, err := s.ViewOf(ctx, store.Scope{}); err != nil || v.StandingBy(s.Config.Migration) != nil {
+		return nil, err
+	}
 	staged, err := s.stagingsOf(ctx, tables, func(g store.Staging) bool { return g.Stage != store.Landed })
 	if err != nil {
 		return nil, err

@@ -128,9 +128,9 @@ func (s *Shaper) HasRenamed(ctx context.Context, c *store.Collection, g store.St
 		nothing := store.Doc("q", store.Doc("_id", bson.MinKey{}, documents.MarkField, false), "limit", 0)
 		_, err := store.Durably(ctx, s.DB, store.Doc("delete", c.Name(), "deletes", bson.A{nothing}, "collectionUUID", g.UUID))
 		return err == nil, err
-	case own == nil || !own.Equal(g.Replaces): // the log shows that, and the table is copied again
+	case own == nil: // the log shows that, and the table is copied again
 		return false, fmt.Errorf("collection %q: %w", c.Name(), ErrDroppedInCopy)
-	case staging != nil && staging.Equal(g.UUID):
+	case own.Equal(g.Replaces) && staging != nil && staging.Equal(g.UUID):
 		return false, nil
 	}
 	if v, err := s.View(ctx, c.Table); err != nil {
@@ -138,10 +138,11 @@ func (s *Shaper) HasRenamed(ctx context.Context, c *store.Collection, g store.St
 	} else if v.StandingBy(s.Config.Migration) != nil || v.Gates[g.Table].Generation != g.Generation {
 		return false, store.ErrGateMoved
 	}
-	return false, &side.MigrationError{
-		Table: g.Table, Cause: fmt.Sprintf("the collection %q, which held its copy so far, has been dropped", s.StagingPrefix()+g.Label()),
-		WayOn: fmt.Sprintf("run `tidemark recopy %s`", g.Table),
+	cause := fmt.Sprintf("the collection %q, which held its copy so far, has been dropped or replaced", s.StagingPrefix()+g.Label())
+	if !own.Equal(g.Replaces) { // No change event need tell of that.
+		cause = fmt.Sprintf("the collection %q has been resharded, moved or replaced during its copy", c.Name())
 	}
+	return false, &side.MigrationError{Table: g.Table, Cause: cause, WayOn: fmt.Sprintf("run `tidemark recopy %s`", g.Table)}
 }
 
 // RenameStaging gives a staging collection the table's name, in one step, and what the table's collection has been given meanwhile.
