@@ -33,6 +33,7 @@ func smallTablesLieOnOneShardEach(t *testing.T, c *mongotest.Cluster) {
 		f.okay(router.Run(f.ctx, store.Doc("invalidateUserCache", 1)))
 	}
 	f.ok(f.admin.CreateCollection(f.ctx, "t50"))
+	f.ok(f.side.CreatePlaceholder(f.ctx, "t51", shape.PlaceholderText)) // An abort leaves this, and the next start drops it.
 	f.config.Placement, problems, err = f.open().Arrange(f.ctx, sizes)
 	f.require(err == nil && len(problems) == 0 && len(f.config.Placement.Small) == len(tables)-1, "%d tables are placed: %v, %+v", len(f.config.Placement.Small), err, problems)
 	f.config.Tables = f.config.Tables[:5]
@@ -107,10 +108,13 @@ func abortClosesSmallTablesThatWereNeverMade(t *testing.T, c *mongotest.Cluster)
 	f.ok(err)
 	p.Quiet, p.Small = map[string]int{"accounts": 0}, map[string]int{"accounts": 0}
 	f.config.Placement = p
-	f.side = f.open()
-	f.ok(f.side.Prepare(f.ctx))
-	f.ok(f.side.Retire(f.ctx, false))
-	f.wantPlaceholder("after the abort")
+	for _, migration := range []string{"first", "second"} {
+		f.config.Migration = migration
+		f.side = f.open()
+		f.ok(f.side.Prepare(f.ctx))
+		f.ok(f.side.Retire(f.ctx, false))
+		f.wantPlaceholder("after the " + migration + " abort")
+	}
 }
 
 // wantZoneCodes checks the errors that two processes give each other when both make collections.

@@ -40,7 +40,10 @@ func (s *Shaper) gather(ctx context.Context, p *side.Placement, sizes []side.Siz
 	if err != nil {
 		return nil, err
 	}
-	placement.Gather(p, s.Config.Tables, sizes, func(t *record.Table) bool { return catalog[t.Collection].Name == "" || isBar(catalog[t.Collection]) })
+	placement.Gather(p, s.Config.Tables, sizes, func(t *record.Table) bool {
+		entry := catalog[t.Collection]
+		return entry.Name == "" || isBar(entry) || Placeholder(entry)
+	})
 	login, err := access.ReadLogin(ctx, s.Admin)
 	if err != nil || p.Small == nil {
 		return nil, err
