@@ -101,11 +101,22 @@ An index or a validator that comes during the load is carried over. A zone that 
 | One command, with both UUIDs | 20, of 0.2 s each | **0** | 6,292 updates, reads and inserts |
 | A drop, then a rename | 5 | 3 | 768 updates and reads |
 
+## Beside the other features
+
+These ran in mid-load on the real programs, and each ended with no mismatch: partitions that come and go, `VACUUM FULL`, a new unique index, a renamed column, a key of another type with notes still due, respelled decimal keys, `pause`, a later wave, and a restore of each side.
+Two things went wrong, and both rested on a guess about the table's own collection.
+
+| The guess | What happened | Now |
+|---|---|---|
+| If it has another UUID, it was dropped, and the log shows that | `reshardCollection` shows no drop. The copy waited for ever, and said that it would go on by itself | It halts, and names `recopy` |
+| A record is left only on a standby | A live target can be restored to the time of its copy, and taken as it is. The end then renamed the staging collection over the application's writes | Only a standby lands a table |
+
 ## What is left
 
 - A row that goes back breaks P1's order, though only on a closed side. A drill with every table staged saw a counter fall from 48 writes to 30 under lag, and failed *stored order*. The first design's hold would end that.
   The same drills killed and froze leaders, workers, routers and primaries around the inserts, the renames and the re-reads, and ended with every value equal.
 - The staging collection is closed as `_tidemark` is, by its name and the write block. An administrator's write there is not on the record of foreign writes. The sweep finds it as drift, unless a re-read has replaced it.
+- A staging collection that cannot land is dropped by an abort, uncompared.
 - Until a table lands, the target has only the keys of its changes. If the source loses those, no copy has them.
 - The model follows one key and one lane. It lacks restores, the way back, and several shards in one rename.
 - A table notes from the start of the copy, though its scan may begin hours later. Noting only the ranges whose scan has begun would halve the re-read.
