@@ -107,3 +107,90 @@ MongoDB's side made a lookup for each table, eight at a time. Each read the clus
 | More lookups at once | They would share readings, but all fall on the live primaries together |
 | Let the lookups share the reading that samples keep | It is renewed every 250 ms, which is about what a reading takes under load |
 | **One snapshot for all the lookups of a round, and one watermark after them** | Chosen. 80 lookups read the clock twice, where they read it 21 to 23 times |
+
+With that and the keys read table by table, the proof was current in time for a rollback 31 s after the cutover, in E below. We did not time the two changes apart.
+
+## The second table
+
+These runs are of a953b12f, which loads large tables under a temporary name, on new machines of the same sizes. The hosts withheld much less of them, so **C and E do not show what the build alone gained**. All had 27 M rows, or 8.1 GB.
+
+| | D | E |
+|---|---|---|
+| Writes a second: asked; served in the copy | 80,000; 58,000 | 20,000; 20,000 |
+| `start`, s | 56 | 10 |
+| Copy, rows a second | 220,000 for 35 s, then 70,000 | 217,000 |
+| Lag in the copy: typical, p99, s | 8, 28 in its first five minutes, and 70 at the end | 1.6, 5.9 |
+| **Seconds to ready** | **Never.** We stopped it at 758, with one table left | **199** |
+| **The limit, s** | 49, by the standby's link | 49, so E took **4.1 times its limit** |
+| The cutover: its command, its pause, s | | 6.7, 1.8 |
+| The rollback | | 2.7, 0.9 |
+| Lag before the cutover: typical, p99, s | | 0.42, 0.80 |
+| Lag before the rollback | | 0.65, 1.5 |
+| Every value, by the benchmark | Not compared | Equal |
+
+| Seconds from `start`: half, 90%, all | D | E |
+|---|---|---|
+| Shards that had their rows, but for the last 1% | | 127, 129, 129 |
+| Rows copied, of those that there were at first | 212, 333, 364 | 53, 114, 131 |
+| The 20 large tables | 249, 380, never | 69, 112, 116 |
+| All tables | 354, 399, never | 114, 127, 131 |
+| Rows swept | | 168, 188, 196 |
+
+| Share of the time, % | Computing | Sending | Disk | Host | Waiting |
+|---|---|---|---|---|---|
+| D, from 90 to 330 s: PostgreSQL | 85 | 9 | 1 | 1 | 4 |
+| Standby | 18 | 6 | 4 | 3 | 70 |
+| The worker that replays | 14 | 5 | 0 | 5 | 77 |
+| Shards' primaries | 64 | 7 | 0 | 2 | 27 |
+| Secondaries | 55 | 3 | 1 | 3 | 38 |
+| E, copy: PostgreSQL | 26 | 5 | 1 | 8 | 60 |
+| Standby | 14 | 8 | 2 | 9 | 68 |
+| Workers | 12 | 5 | 0 | 5 | 78 |
+| Routers | 16 | 8 | 0 | 1 | 75 |
+| Shards' primaries | 63 | 8 | 0 | 3 | 26 |
+| Secondaries | 54 | 3 | 1 | 5 | 38 |
+| E, sweep: standby | 28 | 10 | 2 | 15 | 45 |
+| Workers | 14 | 9 | 0 | 8 | 69 |
+| Shards' primaries | 51 | 9 | 1 | 5 | 34 |
+
+| Single requests, ms: typical, p99 | D: read | D: update | E: read | E: update |
+|---|---|---|---|---|
+| Control, with no migration | 1.5, 5.6 | 2.1, 8.3 | 1.3, 42 | 1.7, 25 |
+| `start` | 2.8, 51 | 7.0, 195 | 1.4, 7.5 | 1.9, 11 |
+| Copy | 6.0, 133 | 13, 414 | 1.6, 27 | 3.1, 778 |
+| Sweep | | | 1.6, 22 | 2.8, 22 |
+| Ready, while the host withheld 44% of PostgreSQL's cores | | | 844, 1,040 | 18, 195 |
+| On MongoDB | | | 4.0, 89 | 9.1, 137 |
+
+**These do not show p99 within 10%.** We did not find the cause of E's 778 ms.
+In D, PostgreSQL used 2.8 cores in the control, 5.6 during `start` and 6.7 afterwards. Of its sessions that were running, 96% were the application's. The fence's guards may be the cause, since the load sends thousands of statements a second.
+So may the tables' ageing, since the control had only the load's first 40 s. A control as long as the run would tell them apart.
+
+In E the copy's limit was replay's lag in 57% of the looks, and the target in 33%. It ran at about 300,000 rows a second until the first tables were renamed and their noted keys were read again, and at about 170,000 afterwards. No shard was last: the small tables were, by 15 s.
+
+### With faults
+
+We ran E again, with steady phases of 60 s. Twice we killed a shard's primary and a worker at the same moment, with `SIGKILL`, and started them again 20 s later. MongoDB had its default election timeout of 10 s.
+
+| | Longest lag | Then |
+|---|---|---|
+| A third of the way through the copy | 16 s | The copy stood still on all shards for about 12 s, and was slow for 15 more |
+| When ready, with the worker that replayed | 17 s by the status, 15 by the probes | The lag stayed under 1 s from 25 s after the kill |
+
+It was ready after 232 s. The pauses were 1.2 and 1.0 s, and every value was equal. No write of the load failed before the cutover. Faults at 80,000 writes a second, or while MongoDB is live, were not tried.
+
+### What stands in the way of 80,000
+
+1. **A change costs a primary about 570 µs once its row is outside the cache.** Late in D each primary made 4,600 updates and read 6,800 pages a second, on 2.6 cores. The leading functions in its profile were compression, paging in and eviction's walks. The peak has 7,000 changes for each shard, which is all four cores.
+   We then gave every member 7 GB of cache. The lag stopped rising, but did not fall in the two minutes that were left.
+2. **The copy of a growing table need never end.** A table's last range is open, so its copy goes on into the rows that have been inserted since, which replay brings anyway. Each chunk waits for replay's lag. With a lag of 20 to 70 s the copy of `t0` gained about 6,000 rows a second, while the table grew as fast, for over 300 s.
+   The last range should end at the largest key that there is after the low watermark. That is not built.
+3. **Loads under a temporary name still wait for replay.** After 90 s, every look at D's status named replay as the copy's limit.
+4. **The standby ended the log's reader four times in twelve minutes**, for a conflict with recovery. It had no `hot_standby_feedback`. The reader then starts again from the slowest shard. After the last time, four of the eight primaries were nearly idle.
+5. **Closing PostgreSQL takes 1.2 s** of E's pause of 1.8, and took 0.8 s in the run with faults.
+
+### 48 TB
+
+E verified 41 MB/s, or 136,000 narrow rows a second, on eight shards under a quarter of the peak. At that rate 48 TB takes 14 days.
+Twelve hours need 1.1 GB/s, which is 27 times as much: about 220 such shards, and seven standbys' links. That assumes linear growth, which [fell short](the-real-pair-on-separate-machines.md) at four times.
+The design's rows are wide, and cost less for each byte. They were not run here. At the 208 MB/s that an earlier build verified with no writes, 12 hours need 43 shards.
