@@ -14,7 +14,7 @@ All of it happens within the steps of the table's gate, so the leader, the tasks
 |---|---|
 | Wiped | Drop the staging collections of all older generations, and their notes [`dropOlderFirst`] |
 | Open | Make the staging collection, store both UUIDs, and pass a barrier, after which every lane notes [`noteBeforeScan`] |
-| Closed | Land it. Wait until no note is left [`readNotedKeys`], and then until every lane has passed what it read [`passWhatWasRead`] |
+| Closed | Land it. Wait until no note is left [`readNotedKeys`] |
 | Clean | Build the indexes, as ever |
 
 **A load** is still held until replay has passed its chunk, so that a restore of the source shows in some cursor [`holdLoads`]. It names the staging collection [`loadNamesStaging`] and its UUID [`loadNamesUUID`].
@@ -24,14 +24,28 @@ A taken `_id` counts as stored, but only with a majority [`duplicateNeedsMajorit
 
 **The landing** is one `renameCollection` [`replaceInOneStep`], with both UUIDs [`renameNamesItsOwn`, `renameNamesTheReplaced`]. If its answer is lost, a look at the catalog is no proof, since an election could undo it, so a write that names the UUID must reach a majority. Only then do the lanes stop noting [`noteUntilRenamed`], and only after another barrier may they take their notes [`lastNoteBeforeFirstRead`].
 
-**The re-read** is done by the lane between two batches, with the code that reads embedded rows. It writes each row whole or deletes it [`deleteAbsentKeys`], on the cursor at which it read [`compareCursor`].
-The same transaction removes the pages, or fails [`pageMustExist`], and the cursor tells how far ahead the read was [`cursorTellsOfRead`]. A row that the target has already, because it was loaded after its change, is not written. A read that fails or takes 2 s is put off, so a locked table does not stop the lane's others.
+**The re-read** is done by the lane between two batches, with the code that reads embedded rows. The lane holds the rows until it has passed the read's high watermark [`holdRereads`].
+Meanwhile a partial change is merged into its row [`mergeByColumn`], and any other makes the row needless [`dropReplacedRows`], so a hot key settles in one wait.
+It then writes each row whole or deletes it [`deleteAbsentKeys`], unless another owner has moved the cursor [`compareCursor`]. The same transaction removes the pages, so what is held may be forgotten at any time.
+A row that the target has already, because it was loaded after its change, is neither held nor written. A read that fails or takes 2 s is put off, so a locked table does not stop the lane's others.
+
+## A row that went back
+
+The first build wrote each re-read at once. We had argued that nothing relies on a table during its copy, so that a row may be ahead and then go back, and the model looked only at the end.
+But P1 promises each key's order. A drill under lag saw a counter go from 48 writes to 30 and then to 50. The model now checks after every step that no column goes back.
+
+| Way | Verdict |
+|---|---|
+| Write at once, and end the copy when the lanes have passed every read | Replay writes older versions over the row |
+| Keep a key noted until a read of it is at the cursor | A lane is never at the head of a busy source, and a hot key would never settle |
+| Hold one read at a time | A lane would write 1,000 rows for each wait, which lasts as long as the lag |
+| **Hold several reads, and merge** | Chosen. A lane reads on until it holds four batches' bytes, which is about 32 MiB for a feed of up to 16 lanes |
+
+If changes make the held rows grow by as much again, the lane forgets them and reads them anew. The times below were taken before the hold, and its cost has not been measured.
 
 ## The first design, and why this one is smaller
 
-The first model had 31 rules. It held each re-read to its high watermark and merged later changes into it, as a repair does, so that no row was ever ahead of its cursor.
-But nothing relies on a table while it is being copied: it has no unique index and no read-back. A row may be ahead and then go back, if only the copy ends after the lanes have passed every read. That took away the watermark after the rename, the merging, and the rules for changed keys.
-
+The first model had 31 rules, with a watermark after the rename.
 It also read in page order, which needs a check of the file node and notes up to a watermark. Scans stay in key order, where a row that does not change is in exactly one chunk.
 
 | At the bound on the notes | Verdict |
@@ -113,8 +127,10 @@ Two things went wrong, and both rested on a guess about the table's own collecti
 
 ## What is left
 
-- A row that goes back breaks P1's order, though only on a closed side. A drill with every table staged saw a counter fall from 48 writes to 30 under lag, and failed *stored order*. The first design's hold would end that.
-  The same drills killed and froze leaders, workers, routers and primaries around the inserts, the renames and the re-reads, and ended with every value equal.
+- No column goes back, but two rows can be seen that the source did not have just then. Between the landing and a key's re-read, a partial change can lie beside an older long value, since the notes have no index to ask.
+  And an early landing takes away the rows that replay wrote between the wipe and the first note, until their chunks are loaded.
+- The gate still waits for every lane to pass its latest read, which the hold has made needless.
+- Drills killed and froze leaders, workers, routers and primaries around the inserts, the renames and the re-reads, and ended with every value equal.
 - The staging collection is closed as `_tidemark` is, by its name and the write block. An administrator's write there is not on the record of foreign writes. The sweep finds it as drift, unless a re-read has replaced it.
 - A staging collection that cannot land is dropped by an abort, uncompared.
 - Until a table lands, the target has only the keys of its changes. If the source loses those, no copy has them.
