@@ -48,7 +48,7 @@ Exit codes: 0 done, 1 refused or failed (drift included), 2 wrong usage,
 	root.SilenceErrors, root.SilenceUsage = true, true
 	addGlobalFlags(root)
 	addSection(root, "Try it:", demoCommand(), benchCommand(), loadCommand())
-	addSection(root, "Plan a migration:", initCommand(), sampleCommand(), modelsCommand(), checkCommand())
+	addSection(root, "Plan a migration:", initCommand(), sampleCommand(), modelsCommand(), checkCommand(), rehearseCommand())
 	addSection(root, "Run a migration:",
 		startCommand(), statusCommand(), waitCommand(), verifyCommand(), repairCommand(), keptCommand(), strandedCommand(), setAsideCommand(), dismissCommand(),
 		cutoverCommand(), rollbackCommand(), finishCommand(), abortCommand(),

@@ -10,8 +10,10 @@ import (
 	"github.com/tidemark/tidemark/internal/base/transport"
 	"github.com/tidemark/tidemark/internal/connector/docstore"
 	"github.com/tidemark/tidemark/internal/connector/mongo"
+	"github.com/tidemark/tidemark/internal/connector/mongo/scratch"
 	"github.com/tidemark/tidemark/internal/connector/postgres"
 	"github.com/tidemark/tidemark/internal/connector/rowstore"
+	"github.com/tidemark/tidemark/internal/core/rehearse"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -46,6 +48,14 @@ func open(ctx context.Context, network *transport.Network, config side.Config) (
 	default:
 		return side.Side{}, errors.New("the URL must start with postgres://, mongodb://, mongodb+srv://, rowstore:// or docstore://")
 	}
+}
+
+// OpenScratch opens the database of a name beside a target, for a rehearsal.
+func OpenScratch(ctx context.Context, target side.Config, name string) (rehearse.Scratch, error) {
+	if scheme := schemeOf(target.URL); scheme != "mongodb" && scheme != "mongodb+srv" {
+		return nil, errors.New("a rehearsal needs MongoDB as its target; the built-in document store has no databases, validators or indexes")
+	}
+	return scratch.Open(ctx, target, name)
 }
 
 // showingRestores refuses a side that has no way to show that it has gone back in time. The

@@ -16,8 +16,10 @@ const (
 	documentSeconds, indexEntrySeconds, byteSeconds = 26e-6, 5e-6, 10e-9
 	// A shard puts at most so many cores to use, and is taken to have no more than the workers.
 	shardCores = 8
-	// However small a table is, it takes collectionSeconds, collectionBytes of disk, and as long as tableTrips to the source.
-	collectionSeconds, collectionBytes, tableTrips = 0.018, 40 << 10, 5
+	// However small a table is, it takes collectionSeconds, and as long as tableTrips to the source.
+	collectionSeconds, tableTrips = 0.018, 5
+	// CollectionBytes is the disk that it takes.
+	CollectionBytes = 40 << 10
 	// Behind routers a write takes routedWrite times as long, a table routedTable times, and a start routedStartSeconds more.
 	routedWrite, routedTable, routedStartSeconds = 1.9, 4, 1.5
 	// The shard key's hashed index takes so much disk for each document.
@@ -83,9 +85,9 @@ func (c *checker) forecast(cluster Cluster) {
 		c.Limits = append(c.Limits, api.Limit{Name: "max_rate", Seconds: capped})
 	}
 	slices.SortStableFunc(c.Limits, func(a, b api.Limit) int { return cmp.Compare(b.Seconds, a.Seconds) })
-	c.DocumentBytes, c.DiskBytes = int64(bytes), int64(whole*s.diskBytes)+collectionBytes*int64(len(c.plan.Tables))
+	c.DocumentBytes, c.DiskBytes = int64(bytes), int64(whole*s.diskBytes)+CollectionBytes*int64(len(c.plan.Tables))
 	if shards := int64(c.plan.Placement.Shards); shards > 1 {
-		c.DiskBytes += shardKeyBytes*c.Rows + (shards-1)*collectionBytes*int64(len(c.plan.Tables))
+		c.DiskBytes += shardKeyBytes*c.Rows + (shards-1)*CollectionBytes*int64(len(c.plan.Tables))
 	}
 	c.LogBytesPerSecond, c.HeldLogBytes = int64(c.pace.logBytesPerSecond), int64(heldLogSeconds*c.pace.logBytesPerSecond)
 }

@@ -74,6 +74,13 @@ func takeSample(ctx context.Context, source side.Side, tables []*record.Table, s
 	return s
 }
 
+// DiskBytes returns about what some rows take on MongoDB's disk, with their indexes.
+func DiskBytes(t *record.Table, entries []side.Entry) int64 {
+	var s scanSample
+	s.addRows(t, entries, 1)
+	return int64(s.diskBytes)
+}
+
 // addRows counts some rows so many times. One that cannot be mapped counts as no document.
 func (s *scanSample) addRows(t *record.Table, entries []side.Entry, times float64) {
 	codec := mapping.NewCodec(t)

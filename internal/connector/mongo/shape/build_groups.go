@@ -25,8 +25,8 @@ const (
 // endsCopy reports whether this is the step in which a copied table first gets its indexes.
 func endsCopy(g store.Gate) bool { return g.Step == side.GateClean && !g.Done }
 
-// createInGroups is createIndexes in several builds at once, where that ends a copy sooner.
-func (s *Shaper) createInGroups(ctx context.Context, c *store.Collection, step store.Gate, indexes []mapping.Index) error {
+// CreateInGroups is createIndexes in several builds at once, where that ends a copy sooner.
+func (s *Shaper) CreateInGroups(ctx context.Context, c *store.Collection, step store.Gate, indexes []mapping.Index) error {
 	groups := make([][]mapping.Index, 1)
 	if endsCopy(step) && len(indexes) > 1 {
 		if worth, err := hasManySmallDocuments(ctx, c); err != nil {

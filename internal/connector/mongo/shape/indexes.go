@@ -120,7 +120,7 @@ func (s *Shaper) build(ctx context.Context, c *store.Collection, step store.Gate
 	if len(indexes) == 0 {
 		return nil
 	}
-	err := s.createInGroups(ctx, c, step, indexes)
+	err := s.CreateInGroups(ctx, c, step, indexes)
 	if store.HasCode(err, store.CodeIndexConflict) || indexFault(err) != "" {
 		for _, index := range indexes {
 			// In a conflict, someone has built it under another name.

@@ -22,6 +22,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -100,6 +101,11 @@ type Collection struct {
 
 // Open connects to the database that the URL names.
 func Open(ctx context.Context, config side.Config) (*Store, error) {
+	return OpenBeside(ctx, config, "")
+}
+
+// OpenBeside is Open for another database of the same server, with the same login. An empty name is the URL's.
+func OpenBeside(ctx context.Context, config side.Config, name string) (*Store, error) {
 	parsed, err := connstring.ParseAndValidate(config.URL)
 	if err != nil {
 		return nil, fmt.Errorf("the MongoDB URL: %w", err)
@@ -112,7 +118,7 @@ func Open(ctx context.Context, config side.Config) (*Store, error) {
 		return nil, fmt.Errorf("connect to MongoDB: %w", err)
 	}
 	settings := ClientSettings(config.URL)
-	s := &Store{Config: config, Client: client, Hello: server, DB: client.Database(parsed.Database), Admin: client.Database("admin"), announcing: chansync.NewLock()}
+	s := &Store{Config: config, Client: client, Hello: server, DB: client.Database(cmp.Or(name, parsed.Database)), Admin: client.Database("admin"), announcing: chansync.NewLock()}
 	s.Added = &routers.Finder{Settings: settings, Dialer: new(net.Dialer)}
 	s.Control, s.Clock.Read = s.DB.Collection(mapping.ReservedPrefix), s.ReadClock
 	s.Guards = guard.New(s.Control, config.Migration, config.Placement)

@@ -66,7 +66,7 @@ func (s *Reader) Gather(ctx context.Context, requests []side.LookupRequest) (ent
 		return nil
 	}
 	if slices.ContainsFunc(requests, func(r side.LookupRequest) bool { return len(r.Keys) >= standbyKeys }) {
-		err = s.OnScanServer(ctx, nil, read)
+		err = s.OnScanServer(ctx, s.oldestFor(requests[0]), read)
 	} else {
 		err = s.Pools.Read.AcquireFunc(ctx, read)
 	}
@@ -91,6 +91,14 @@ func (s *Reader) Gather(ctx context.Context, requests []side.LookupRequest) (ent
 		high, err = s.HighWatermark(ctx)
 	}
 	return entries, high, err
+}
+
+// oldestFor lets a standby answer a sample outside a migration as it stands, since to name the present would be a write.
+func (s *Reader) oldestFor(request side.LookupRequest) side.Positions {
+	if request.Sample && s.Config.Migration == "" {
+		return request.AsOf
+	}
+	return nil
 }
 
 // lookup is a request, or some of its keys. All its parts share found, which has nil for a family that is too large.
