@@ -21,7 +21,7 @@ import (
 
 func nodeCommand() *cobra.Command {
 	return group("node", "Run one node; this is what each machine of a real cluster starts",
-		controlNode(), workerNode(), gatewayNode(), primaryNode(), storageNode(), targetNode())
+		controlNode(), workerNode(), gatewayNode(), primaryNode(), storageNode(), targetNode(), probeCommand())
 }
 
 // roleCommand runs one role. Its fields are set by the time that the role runs.
