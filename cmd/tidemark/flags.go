@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"net"
 	"os"
 	"strings"
@@ -76,16 +77,27 @@ func verb(use, help string, do func(context.Context, cli.Session) error) *cobra.
 	})
 }
 
-// withSession also puts the operator's name in the command's context.
+// withSession also puts the operator's name and words in the command's context.
 func withSession(cmd *cobra.Command, use func(cli.Session) error) error {
 	return withNetwork(cmd, func(network *transport.Network) error {
 		control, err := controlClient(cmd, network)
 		if err != nil {
 			return err
 		}
-		cmd.SetContext(api.WithOperator(cmd.Context(), cli.Operator()))
+		cmd.SetContext(api.WithCommand(api.WithOperator(cmd.Context(), cli.Operator()), rand.Text()+" "+wordsOf(cmd)))
 		return use(cli.Session{Output: output(cmd), Control: control})
 	})
+}
+
+// wordsOf returns a command as the history has it, without the flags that every command takes.
+func wordsOf(cmd *cobra.Command) string {
+	words := append([]string{cmd.Name()}, cmd.Flags().Args()...)
+	cmd.Flags().Visit(func(f *pflag.Flag) {
+		if cmd.Root().PersistentFlags().Lookup(f.Name) == nil {
+			words = append(words, strings.TrimSuffix("--"+f.Name+"="+f.Value.String(), "=true"))
+		}
+	})
+	return strings.Join(words, " ")
 }
 
 // leaf returns a command that takes no arguments. The first line of help is its summary.

@@ -50,7 +50,7 @@ Exit codes: 0 done, 1 refused or failed (drift included), 2 wrong usage,
 	addSection(root, "Try it:", demoCommand(), benchCommand(), loadCommand())
 	addSection(root, "Plan a migration:", initCommand(), sampleCommand(), modelsCommand(), checkCommand(), rehearseCommand())
 	addSection(root, "Run a migration:",
-		startCommand(), statusCommand(), waitCommand(), verifyCommand(), repairCommand(), keptCommand(), strandedCommand(), setAsideCommand(), dismissCommand(),
+		startCommand(), statusCommand(), waitCommand(), verifyCommand(), signatureCommand(), repairCommand(), keptCommand(), strandedCommand(), setAsideCommand(), dismissCommand(),
 		cutoverCommand(), rollbackCommand(), finishCommand(), abortCommand(),
 		pauseCommand(), resumeCommand(), throttleCommand(), recopyCommand(), waiveCommand(), leaveCommand(), allowCommand(), acceptLossCommand(), passwordsCommand(), historyCommand())
 	addSection(root, "Run a cluster:",

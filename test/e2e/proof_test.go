@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -104,13 +105,20 @@ func TestScrubMendsAReplicaFromASoundOne(t *testing.T) {
 
 func TestReportHasWhatAnAuditorNeeds(t *testing.T) {
 	eachPair(t, func(t *testing.T, start starter) {
-		r := start(t, "")
+		r := start(t, "sums: {accounts: [id]}")
 		for _, verb := range []string{"cutover", "rollback"} {
 			r.Ready()
 			r.checkReport()
 			r.Must("repair")
 			r.Must("dismiss")
 			switchOver(t, r.Cluster, verb)
+		}
+		r.Refused("no_such_rule", "waive", "no_such_rule")
+		history := r.Must("history")
+		for entry, want := range map[string]int{"ran `repair`, by": 2, "ran `verify --full`": 2, "ran `waive no_such_rule`": 1, "ran `status": 0} {
+			if strings.Count(history, entry) != want {
+				t.Errorf("want %d of %q in the history:\n%s", want, entry, history)
+			}
 		}
 	})
 }
@@ -120,7 +128,11 @@ func (r *proofRig) checkReport() {
 	r.Must("verify", "--full")
 	r.write(live.Other(), 1, nil)
 	path := filepath.Join(t.TempDir(), "proof.json")
-	r.Refused("1 mismatched key", "verify", "--report", path)
+	credentials := t.TempDir()
+	r.Must("credentials", "--dir", credentials)
+	r.Refused("1 mismatched key", "verify", "--report", path, "--totals", "--sign", filepath.Join(credentials, "operator", "key.pem"))
+	r.Must("signature", "--report", path, "--key", filepath.Join(credentials, "operator", "cert.pem"))
+	r.Refused("does not match", "signature", "--report", path, "--key", filepath.Join(credentials, "node", "cert.pem"))
 	var report struct {
 		api.ProofReport
 		Mismatches []api.Mismatch
@@ -129,6 +141,13 @@ func (r *proofRig) checkReport() {
 	rows := int64(proofAccounts + *proofFiller)
 	if table := report.Tables[0]; table.Rows != rows || table.Keys != rows || table.RowsFrom != live || table.Finished.Before(table.Started) {
 		t.Errorf("the table's counts are %+v", table)
+	}
+	whole, short := report.Totals[0].Source, report.Totals[0].Target
+	if live == side.Target {
+		whole, short = short, whole
+	}
+	if gap := must(strconv.Atoi(whole.Sums["id"]))(t) - must(strconv.Atoi(short.Sums["id"]))(t); whole.Rows != rows || short.Rows != rows-1 || gap != 1 || report.Totals[0].Equal {
+		t.Errorf("the totals are %+v", report.Totals)
 	}
 	if report.Positions[side.Source][0].Commit == 0 || len(report.Positions[side.Target]) != max(len(r.Role(node.Target)), 1) || len(report.Scrub) != 2 ||
 		len(report.Unseen) == 0 || report.By == "" || report.URLs[side.Source] != spec.Redact(r.sourceURL) ||

@@ -54,13 +54,16 @@ type operatorKey struct{}
 // WithOperator returns the context of calls that someone makes.
 func WithOperator(ctx context.Context, name string) context.Context {
 	const maxBytes = 128
-	printable := strings.Map(func(r rune) rune {
+	return context.WithValue(ctx, operatorKey{}, printable(name, maxBytes))
+}
+
+func printable(text string, maxBytes int) string {
+	return strings.Map(func(r rune) rune {
 		if unicode.IsPrint(r) {
 			return r
 		}
 		return '?'
-	}, name[:min(len(name), maxBytes)])
-	return context.WithValue(ctx, operatorKey{}, printable)
+	}, text[:min(len(text), maxBytes)])
 }
 
 // Operator returns who makes a call, or "".

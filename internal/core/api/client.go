@@ -108,6 +108,9 @@ func (c *Client) post(ctx context.Context, address, name, id string, body []byte
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set(RequestHeader, id)
 	request.Header.Set(OperatorHeader, Operator(ctx))
+	if run, line := Command(ctx); line != "" {
+		request.Header.Set(CommandHeader, run+" "+line)
+	}
 	response, err := (&http.Client{Transport: gzhttp.Transport(c.network.HTTPClient().Transport)}).Do(request)
 	if errors.Is(err, transport.ErrToken) {
 		return &Refusal{Message: transport.ErrToken.Error()}

@@ -56,7 +56,8 @@ func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")
-	reply, err := h(WithRequestID(WithOperator(r.Context(), r.Header.Get(OperatorHeader)), r.Header.Get(RequestHeader)), request)
+	ctx := WithCommand(WithOperator(r.Context(), r.Header.Get(OperatorHeader)), r.Header.Get(CommandHeader))
+	reply, err := h(WithRequestID(ctx, r.Header.Get(RequestHeader)), request)
 	if err == nil {
 		_, _ = w.Write(reply)
 		return

@@ -4,7 +4,7 @@ package api
 var (
 	// Observe is GetStatus for a control node, which shows it on its page.
 	Observe = Call[Nothing, Status]{"observe"}
-	// GetHistory returns the latest MaxHistoryEvents, newest first.
+	// GetHistory returns the latest MaxHistoryEvents, and as many commands, newest first.
 	GetHistory = Call[Nothing, []Event]{"history"}
 )
 

@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/spec"
+	"github.com/tidemark/tidemark/internal/core/totals"
 )
 
 // The operator's calls.
@@ -117,6 +118,8 @@ func (r CheckReport) OK() bool {
 type VerifyRequest struct {
 	// Full sweeps both sides again first.
 	Full bool `json:"full"`
+	// Totals reads both sides for the report's Totals.
+	Totals bool `json:"totals,omitempty"`
 }
 
 // LeftOut is what the migration file keeps from the target.
@@ -152,6 +155,9 @@ type ProofReport struct {
 	WrongVersions []plan.WrongVersion `json:"wrong_versions,omitempty"`
 	// Claims has each table that has rules with claims.
 	Claims []side.Claims `json:"claims,omitempty"`
+	// Totals are read after the proof, and are no snapshot. Unsummed says which of the file's sums the tables no longer allow.
+	Totals   []totals.Table `json:"totals,omitempty"`
+	Unsummed []side.Problem `json:"unsummed,omitempty"`
 	// LeftOut has the source's tables that are not in the migration, and the excluded columns of those that are.
 	LeftOut LeftOut `json:"left_out"`
 	// Unseen lists what the proof cannot see.

@@ -124,6 +124,7 @@ func (r *reader) file(root *yaml.Node) *File {
 		"mapping":          func(n *yaml.Node) { f.Mapping = r.rules(n) },
 		"exclude_tables":   func(n *yaml.Node) { f.ExcludeTables, excluded = r.list(n, "exclude_tables"), n },
 		"accept_lost":      func(n *yaml.Node) { f.AcceptLost = r.list(n, "accept_lost") },
+		"sums":             func(n *yaml.Node) { f.Sums = r.sums(n) },
 		"max_rate":         func(n *yaml.Node) { f.MaxBytesPerSecond = r.size(n, "max_rate", "/s") },
 		"max_slowdown":     func(n *yaml.Node) { f.MaxSlowdownPercent = r.slowdown(n) },
 		"finish_within":    func(n *yaml.Node) { f.FinishWithin = r.finishWithin(n) },
@@ -143,6 +144,14 @@ func (r *reader) name(n *yaml.Node) string {
 		r.fail(n, "name must be one line of at most %d bytes", maxNameBytes)
 	}
 	return name
+}
+
+func (r *reader) sums(n *yaml.Node) map[string][]string {
+	sums := map[string][]string{}
+	for table, columns := range r.entries(n, "sums") {
+		sums[table.Value] = r.filledList(columns, "sums."+Redact(table.Value), "every table is counted without it")
+	}
+	return sums
 }
 
 func (r *reader) share(n *yaml.Node, name string) float64 {

@@ -22,6 +22,8 @@ type File struct {
 	ExcludeTables []string `json:"exclude_tables,omitempty"`
 	// AcceptLost names the rules of the source that the target need not enforce.
 	AcceptLost []string `json:"accept_lost,omitempty"`
+	// Sums has, by table, the columns that a report with totals adds up.
+	Sums map[string][]string `json:"sums,omitempty"`
 	// MaxBytesPerSecond caps the copy and the proof. Zero is no cap.
 	MaxBytesPerSecond int64 `json:"max_bytes_per_second,omitempty"`
 	// MaxSlowdownPercent is how much the copy and the proof may raise

@@ -50,7 +50,7 @@ func TestVerifyListsEveryPageAsOneDocument(t *testing.T) {
 	} {
 		answers := append([]any{api.ProofReport{}}, c.pages...)
 		s, out := session(true, answers...)
-		err := s.Verify(t.Context(), false, "")
+		err := s.Verify(t.Context(), api.VerifyRequest{}, ReportFile{})
 		var got struct {
 			Mismatches []api.Mismatch
 			Error      *api.Refusal
@@ -60,7 +60,7 @@ func TestVerifyListsEveryPageAsOneDocument(t *testing.T) {
 			t.Errorf("%s: got %v and %s", name, err, out)
 		}
 		s, out = session(false, answers...)
-		if err := s.Verify(t.Context(), false, ""); (err != nil) != c.fails || strings.Count(out.String(), "[9007199254740993]") != c.listed ||
+		if err := s.Verify(t.Context(), api.VerifyRequest{}, ReportFile{}); (err != nil) != c.fails || strings.Count(out.String(), "[9007199254740993]") != c.listed ||
 			strings.Contains(out.String(), "No mismatches") == c.fails {
 			t.Errorf("%s: got %v and %s", name, err, out)
 		}
@@ -71,7 +71,7 @@ func TestVerifySaysWhenRepairCannotHelp(t *testing.T) {
 	for kind, want := range map[plan.MismatchKind]bool{plan.Missing: true, plan.Extra: false} {
 		page := api.MismatchPage{Mismatches: []api.Mismatch{{Table: "t", Key: json.RawMessage(`[1]`), Kind: kind, Detail: "it fits no row"}}}
 		s, out := session(false, api.ProofReport{Live: "target"}, page)
-		if err := s.Verify(t.Context(), false, ""); err == nil || strings.Contains(out.String(), "delete it on the target") != want {
+		if err := s.Verify(t.Context(), api.VerifyRequest{}, ReportFile{}); err == nil || strings.Contains(out.String(), "delete it on the target") != want {
 			t.Errorf("%s: got %v and %s", kind, err, out)
 		}
 	}

@@ -24,15 +24,15 @@ import (
 var ErrForeignWrites = fmt.Errorf("%w: there are foreign writes", ErrShown)
 
 // Verify brings the proof up to date and prints every mismatched key, holding
-// one page of them at a time. It fails if there is any. With a reportPath, it
-// also writes the JSON form there.
-func (s Session) Verify(ctx context.Context, full bool, reportPath string) error {
-	report, err := api.Verify.Do(ctx, s.Control, api.VerifyRequest{Full: full})
+// one page of them at a time. It fails if there is any. If the file has a
+// path, it also writes the JSON form there.
+func (s Session) Verify(ctx context.Context, request api.VerifyRequest, file ReportFile) error {
+	report, err := api.Verify.Do(ctx, s.Control, request)
 	if refusal, refused := errors.AsType[*api.Refusal](err); refused {
 		return s.listKnown(ctx, refusal)
 	}
-	if err == nil && reportPath != "" {
-		err = s.saveProof(ctx, reportPath, report)
+	if err == nil && file.Path != "" {
+		err = s.saveProof(ctx, file, report)
 	}
 	if err != nil {
 		return err
@@ -107,9 +107,9 @@ func foreignAdvice(l listing) string {
 		human.Plural(l.foreignWrites, "foreign write"))
 }
 
-// saveProof leaves a whole report at path, or what was there before.
-func (s Session) saveProof(ctx context.Context, path string, report api.ProofReport) error {
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
+// saveProof leaves a whole report at the path, or what was there before.
+func (s Session) saveProof(ctx context.Context, to ReportFile, report api.ProofReport) error {
+	file, err := os.CreateTemp(filepath.Dir(to.Path), filepath.Base(to.Path)+".*")
 	if err != nil {
 		return fmt.Errorf("write the report: %w", err)
 	}
@@ -119,7 +119,7 @@ func (s Session) saveProof(ctx context.Context, path string, report api.ProofRep
 		err = errors.New("the list of mismatches broke off")
 	}
 	if err = errors.Join(err, out.Flush(), file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
+		err = to.publish(file.Name())
 	}
 	if err != nil {
 		return fmt.Errorf("write the report: %w", err)
@@ -152,7 +152,7 @@ func (s Session) writeProofText(ctx context.Context, out io.Writer, report api.P
 	if l.orphans > 0 {
 		verdict += fmt.Sprintf("\nA rollback is blocked by %s. On the %s, write what they refer to, or change or delete them. There is also: tidemark set-aside", human.Plural(l.orphans, "orphan"), report.Live)
 	}
-	verdict += listClaims(out, report.Claims) + foreignAdvice(l) + leftOutText(report.LeftOut) + ignoredText(report.LeftOut)
+	verdict += listClaims(out, report.Claims) + foreignAdvice(l) + leftOutText(report.LeftOut) + ignoredText(report.LeftOut) + totalsText(report)
 	for _, finding := range report.Damage {
 		verdict += fmt.Sprintf("\nAt %s, %v. %s", finding.Time.Format(time.RFC3339), finding, strings.Join(finding.Keys, " "))
 	}

@@ -67,6 +67,11 @@ var endpoints = []endpoint{
 	{name: api.GetPlan.Name, role: transport.Node, handler: func(n *Node) api.Handler { return n.plan }},
 }
 
+// onlyLook has the operator's calls that put no command in the history.
+var onlyLook = []string{
+	api.Check.Name, api.GetStatus.Name, api.Barrier.Name, api.Mismatches.Name, api.Unrecorded.Name, api.Orphans.Name, api.KeptRows.Name, api.ForeignWrites.Name,
+}
+
 // These pick the part of the leader that answers a call.
 func whole(l *leader.Leader) *leader.Leader            { return l }
 func reporter(l *leader.Leader) *status.Reporter       { return l.Reporter }
@@ -92,7 +97,13 @@ func byLeader[Part, Request, Reply any](call api.Call[Request, Reply], role tran
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(r.ctx, cancel)()
-		if reply, err = method(part(r.Leader), ctx, request); err != nil && (r.ctx.Err() != nil || errors.Is(err, kv.ErrUnavailable)) {
+		if role == transport.Operator && !slices.Contains(onlyLook, call.Name) {
+			err = n.records.NoteCommand(ctx) // before it acts, so that nothing is done off the record
+		}
+		if err == nil {
+			reply, err = method(part(r.Leader), ctx, request)
+		}
+		if err != nil && (r.ctx.Err() != nil || errors.Is(err, kv.ErrUnavailable)) {
 			return reply, n.notLeader()
 		}
 		return reply, err
@@ -148,7 +159,7 @@ func (n *Node) plan(ctx context.Context, _ []byte) ([]byte, error) {
 }
 
 func (n *Node) history(ctx context.Context, _ api.Nothing) ([]api.Event, error) {
-	events, err := n.records.History(ctx, api.MaxHistoryEvents)
+	events, err := n.records.HistoryWithCommands(ctx, api.MaxHistoryEvents)
 	if errors.Is(err, kv.ErrUnavailable) {
 		err = n.notLeader()
 	}

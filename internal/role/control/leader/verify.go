@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tidemark/tidemark/internal/core/api"
+	"github.com/tidemark/tidemark/internal/core/totals"
 )
 
 // Verify implements api.Verify. The proof must cover a table that was made or rewritten just before the call.
@@ -29,6 +30,10 @@ func (l *Leader) Verify(ctx context.Context, request api.VerifyRequest) (api.Pro
 	}
 	if err == nil {
 		report.Claims, err = l.Guard.CheckClaims(ctx, now, request.Full)
+	}
+	if sides := now.Sides; err == nil && request.Totals {
+		report.Unsummed = totals.Problems(sides.Tables, sides.File.Sums)
+		report.Totals, err = totals.Take(ctx, sides.Source, sides.Target, sides.Tables, sides.File.Sums)
 	}
 	return report, err
 }
