@@ -31,7 +31,7 @@ func setting(cmd *cobra.Command, name string) string {
 }
 
 func output(cmd *cobra.Command) cli.Output {
-	return cli.Output{Out: cmd.OutOrStdout(), Err: cmd.ErrOrStderr(), JSON: cmd.Flag("json").Value.String() == "true"}
+	return cli.Output{Out: cmd.OutOrStdout(), Err: cmd.ErrOrStderr(), JSON: cmd.Flag("json").Value.String() == "true", Detail: detail(cmd)}
 }
 
 func withNetwork(cmd *cobra.Command, use func(*transport.Network) error) (err error) {

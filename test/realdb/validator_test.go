@@ -56,6 +56,7 @@ func TestTheTargetRefusesWhatNoRowCanHoldUntilFinish(t *testing.T) {
 			t.Errorf("the target took %v", unfit)
 		}
 	}
+	m.wantInvalid("the column amount is numeric(12,2) NOT NULL")(m.app.Collection("fee").InsertOne(t.Context(), bson.M{"_id": 2, "amount": 1e10}))
 	m.sql(`ALTER TABLE fee ADD note text`)
 	clitest.Eventually(t, "the new column to be taken", func() bool { return !refuses(bson.M{"note": "new"}) })
 	m.rollback()

@@ -97,6 +97,9 @@ func Unaccepted(problems []side.Problem, accepted []string) []side.Problem {
 	return slices.DeleteFunc(slices.Clone(problems), func(p side.Problem) bool { return p.AsTakeover().AcceptedBy(accepted...) })
 }
 
+// BlocksCutover starts the text of a warning that has to be dealt with before a cutover.
+const BlocksCutover = "a cutover will be refused, since "
+
 // ruleProblems ends with the line that accepts every lost rule, the risks and the takeovers.
 func ruleProblems(target side.Side, tables []*record.Table, accepted []string, risks []side.Problem) (problems []side.Problem) {
 	for _, rule := range LostRules(target, tables, tables, accepted) {
@@ -114,7 +117,7 @@ func ruleProblems(target side.Side, tables []*record.Table, accepted []string, r
 	for _, risk := range risks {
 		risk.Fix += fmt.Sprintf("; or accept the risk by naming %q in accept_lost", risk.Lost)
 		if risk.Warning {
-			risk.Text = "a cutover will be refused, since " + risk.Text
+			risk.Text = BlocksCutover + risk.Text
 			warnings = append(warnings, risk)
 		} else {
 			problems = append(problems, risk)

@@ -40,7 +40,11 @@ func Starter(seed File, tables []*record.Table, tools []ToolTable, takeovers []r
 		file = append(file, "\n# These stay open on the source, where their tools go on changing the schema.\nexclude_tables:\n"...)
 	}
 	for _, t := range tools {
-		file = fmt.Appendf(file, "  - %s  # %s\n", quoteValue(t.Entry), t.Tool)
+		if t.Tool == "" {
+			file = fmt.Appendf(file, "  # - %s  # Is this a deploy tool's record? If so, uncomment it.\n", quoteValue(t.Entry))
+		} else {
+			file = fmt.Appendf(file, "  - %s  # %s\n", quoteValue(t.Entry), t.Tool)
+		}
 	}
 	if file = appendTakeovers(file, takeovers); len(tables) == 0 {
 		return file

@@ -1,6 +1,7 @@
 package spec
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -29,7 +30,7 @@ var toolShapes = map[string]string{
 // toolPatterns is toolTables for the tools that have a schema of their own.
 var toolPatterns = map[string]string{"partman.template_*": "pg_partman", "sqitch.*": "Sqitch"}
 
-// ToolTable is an entry of exclude_tables that leaves a schema tool its table.
+// ToolTable is an entry of exclude_tables that leaves a schema tool its table. Tool is empty if it is unsure whether there is one.
 type ToolTable struct{ Entry, Tool string }
 
 // ToolTables finds them among a source's tables. One that cannot be migrated may have only its name.
@@ -48,6 +49,27 @@ func ToolTables(tables []*record.Table) (found []ToolTable) {
 		}
 		if own.Tool != "" && !slices.Contains(found, own) {
 			found = append(found, own)
+		}
+	}
+	return found
+}
+
+// toolLike matches the names that tools tend to give their records, in lower case and without separators.
+var toolLike = regexp.MustCompile(`migrations?(history|logs?|locks?|versions?|state|status|meta|metadata|info|applied)?$|` +
+	`(schema|db|database)(versions?|history|info|change(s|log)?|revisions?|patches)(lock)?$|^_*(seeders?|seeds?(history|logs?)|deploy(ments?|s)?(history|logs?))$`)
+
+// LikelyToolTables finds the tables that look like a deploy tool's record, and that ToolTables does not know. Such a record has no foreign key, in either direction.
+func LikelyToolTables(tables []*record.Table) (found []ToolTable) {
+	related := map[string]bool{}
+	for _, t := range tables {
+		for _, r := range t.References {
+			related[t.Name], related[r.Parent] = true, true
+		}
+	}
+	for _, t := range tables {
+		name := strings.ToLower(t.Name[strings.LastIndexByte(t.Name, '.')+1:])
+		if name = strings.NewReplacer("_", "", "-", "").Replace(name); !related[t.Name] && toolLike.MatchString(name) && ToolTables([]*record.Table{t}) == nil {
+			found = append(found, ToolTable{Entry: t.Name})
 		}
 	}
 	return found

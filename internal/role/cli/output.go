@@ -18,6 +18,7 @@ import (
 type Output struct {
 	Out, Err io.Writer
 	JSON     bool
+	Detail   Detail
 }
 
 // Print writes a verb's result: value as JSON, or else text.

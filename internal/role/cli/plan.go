@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"runtime"
 	"slices"
@@ -25,8 +26,8 @@ type Planner struct {
 }
 
 // Init prints a starting migration file for the source's tables. The URLs in
-// seed are as the user wrote them, with their variables.
-func (p Planner) Init(ctx context.Context, seed spec.File) error {
+// seed are as the user wrote them, with their variables. Answers is nil if nobody can be asked.
+func (p Planner) Init(ctx context.Context, seed spec.File, answers io.Reader) error {
 	url, err := spec.ExpandURL(seed.Source.URL, os.LookupEnv)
 	if err != nil {
 		return fmt.Errorf("--source: %w", err)
@@ -37,9 +38,16 @@ func (p Planner) Init(ctx context.Context, seed spec.File) error {
 	if err != nil {
 		return err
 	}
-	tools := spec.ToolTables(precheck.WithUnfit(tables, problems))
+	all := precheck.WithUnfit(tables, problems)
+	tools, err := p.askAbout(ctx, spec.LikelyToolTables(all), answers)
+	if err != nil {
+		return err
+	}
+	tools = append(spec.ToolTables(all), tools...)
 	for _, t := range tools {
-		file.ExcludeTables = append(file.ExcludeTables, t.Entry)
+		if t.Tool != "" {
+			file.ExcludeTables = append(file.ExcludeTables, t.Entry)
+		}
 	}
 	tables = slices.DeleteFunc(tables, func(t *record.Table) bool { return file.Excludes(t.Name) })
 	problems = slices.DeleteFunc(problems, func(p side.Problem) bool { return file.Excludes(p.Table) })
@@ -103,7 +111,7 @@ func (o Output) judge(path, success string, check func(spec.File) (api.CheckRepo
 	return o.printVerdict(struct {
 		OK bool `json:"ok"`
 		api.CheckReport
-	}{report.OK(), report}, checkText(report, success), report.OK())
+	}{report.OK(), report}, o.listProblems(report.Problems)+checkText(report, success), report.OK())
 }
 
 func problemsText(problems []side.Problem) string {
@@ -147,5 +155,5 @@ func checkText(report api.CheckReport, success string) string {
 	if problems > 0 {
 		success = "The migration cannot start: " + human.Plural(problems, "problem") + "."
 	}
-	return problemsText(report.Problems) + strings.Join(append(s, success), "\n")
+	return strings.Join(append(s, success), "\n")
 }

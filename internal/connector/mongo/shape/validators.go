@@ -229,6 +229,7 @@ func (d Demands) fitting(schema bson.D, rules []RefusalRule) (fit bson.D, title 
 	}
 	title = fmt.Sprintf("%s%016x", store.ValidatorTitle, xxh3.HashString(fmt.Sprint(schema, refusals, d.markers)))
 	quick, left := d.Codec.InOnePass(schema, expressions)
+	schema, left = d.Codec.Described(schema), d.Codec.Described(store.Doc("properties", left))[0].Value.(bson.D) // These are no rules, and so not in the title.
 	if quick == nil {
 		return both(append(store.Doc("title", title), schema...), refusals), title
 	}
