@@ -82,6 +82,7 @@ func TestRehearsalTakesTheApplicationsTestsAndLeavesNothing(t *testing.T) {
 			if len(review.Scans) != 1 || review.Scans[0] != want {
 				t.Errorf("the scans are %+v", review.Scans)
 			}
+			m.refuseScratchAsTarget()
 			m.removeScratch(admin)
 			m.wantRows(sourceWrites, untouched)
 			m.acceptLost()
@@ -124,6 +125,14 @@ func (m *migration) actOutTests(app, admin *mongo.Database) {
 		m.ok(err)
 		m.ok(found.All(ctx, new([]bson.M)))
 	}
+}
+
+func (m *migration) refuseScratchAsTarget() {
+	own := m.targetURL
+	defer func() { m.targetURL = own }()
+	address, query, _ := strings.Cut(own, "?")
+	m.targetURL = strings.TrimSuffix(address, m.target.Name) + scratchName + "?" + strings.TrimSuffix("authSource="+m.target.Name+"&"+query, "&")
+	m.cli.Refused(`database "trial" is a rehearsal's`, "start", "-f", m.file())
 }
 
 func (m *migration) removeScratch(admin *mongo.Database) {

@@ -23,7 +23,7 @@ import (
 
 const (
 	// markCollection has the one document that says whose the database is.
-	markCollection, markID = mapping.ReservedPrefix + ".rehearsal", "rehearsal"
+	markCollection, markID = shape.RehearsalMark, "rehearsal"
 	// appRole is given to the application's users. Dropping it takes it from them all.
 	appRole = "tidemark_rehearsal"
 )

@@ -9,6 +9,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
+	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -92,11 +93,20 @@ func (s *Shaper) SetImagesOf(ctx context.Context, collections []string, wanted b
 	})
 }
 
+// RehearsalMark is the collection that makes a database a rehearsal's, to be dropped whole.
+const RehearsalMark = mapping.ReservedPrefix + ".rehearsal"
+
 // CollectionProblems lists the collections that are in the way. Those of the migration under way, and aborted copies, may hold documents.
 func (s *Shaper) CollectionProblems(ctx context.Context, st *store.State) ([]side.Problem, error) {
 	catalog, err := s.Catalog(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if _, scratch := catalog[RehearsalMark]; scratch && (st.Revision == 0 || st.Ended) {
+		return []side.Problem{{
+			Text: fmt.Sprintf("database %q is a rehearsal's, and a later `rehearse --remove` would drop it with the migrated rows", s.DB.Name()),
+			Fix:  "name another database in target.url, or first run `tidemark rehearse --remove` with the file that made this one",
+		}}, nil
 	}
 	var problems []side.Problem
 	for _, t := range s.Config.Tables {
