@@ -43,6 +43,7 @@ Each entry is one design decision, with the options, their numbers and the choic
 - [A checkpoint costs the node no flush, and workers read its files as they are](checkpoints-without-a-flush.md)
 - [A shard grants credit for its loads](credit-from-the-shard.md)
 - [The throttle steers a share of the server's time by queues, and has a floor that ends the work](a-share-steered-by-queues.md)
+- [What triples PostgreSQL's p99 is the machine, the start and long statements](what-slows-the-primary.md)
 - [The throttle: count slow requests, against a baseline that the work cannot raise](throttle-baseline-and-floor.md)
 - [The throttle: why a fifth of the traffic gave no speed](throttle-calm-traffic.md)
 - [The throttle: compare each tick of work with the lulls around it](throttle-interleaved-lulls.md)

@@ -93,6 +93,6 @@ The mean wait there moved between 7 and 13 ms whatever the share was. So the que
 | Built-in: twice as long, and 10% | Four times the 3.0 to 3.8 s of no throttle, which multiplies p99 by 5 to 16 | The readers get only idle time, about 80 MB/s, under either design. At 20 MB/s p99 still grew by 45% |
 | Everything on one machine | Not timed | While production has room no brake applies, as before |
 
-**What triples PostgreSQL's p99 is not found.** It comes with any copy, wherever that reads, and the probes' mean does not show it: that stayed at about 0.3 ms. The target's members share the VM's host, which may be the cause.
+**These runs did not find what triples PostgreSQL's p99,** and its cores were not its own, as [later runs](what-slows-the-primary.md) found. It comes with any copy, wherever that reads, and the probes' mean does not show it: that stayed at about 0.3 ms. The target's members share the VM's host, which may be the cause.
 Two of Tidemark's own statements are suspects too, since a request can wait behind them. In 19 s the count of free connections ran 400 to 1,100 times, for 1 ms each, and the catalog's version 105 times, for 3.6 ms.
 Under the earlier brake they took more of the server's time than the scans did. Neither was changed.
