@@ -99,6 +99,37 @@ func TestStagedCopyIsAbortedAndThenMadeOnAReplicaSet(t *testing.T) {
 }
 
 func TestZoneThatRefusesAStagedTableHasAWayOn(t *testing.T) {
+	m := haltedByZone(t)
+	m.cli.Must("recopy", "acct")
+	m.cutover()
+	m.wantDocuments(1000, "acct", bson.M{"old": "acct"})
+	m.wantShelved("kept")
+}
+
+func TestZoneThatRefusesAStagedTableLosesNoRowToAnAbort(t *testing.T) {
+	m := haltedByZone(t)
+	if said := m.cli.Must("abort"); !strings.Contains(said, "Its copy is kept") {
+		t.Fatalf("the abort says %s", said)
+	}
+	m.wantShelved("aborted")
+	m.start()
+	m.unthrottle()
+	m.cutover()
+	m.wantShelved("aborted")
+}
+
+// wantShelved wants every row that was loaded of acct on a shelf.
+func (m *migration) wantShelved(shelf string) {
+	m.Helper()
+	names, err := m.admin.ListCollectionNames(m.Context(), bson.M{"name": bson.M{"$regex": `^_tidemark_` + shelf + `\.acct\.`}})
+	m.ok(err)
+	if !slices.ContainsFunc(names, func(name string) bool { return m.count(name, bson.M{"old": "acct"}) == 1000 }) {
+		m.Fatalf("none of %q has the rows that were loaded", names)
+	}
+}
+
+// haltedByZone returns a migration that has loaded all of acct, and cannot give it its name.
+func haltedByZone(t *testing.T) *migration {
 	m := prepare(t, setup{mongo: sharded, file: "max_rate: 50kB\n", schema: stagedTable("acct")})
 	m.startStaged("acct")
 	admin, zone := m.mongo.Admin.Database("admin"), m.mongo.Sets[0].Name
@@ -109,7 +140,5 @@ func TestZoneThatRefusesAStagedTableHasAWayOn(t *testing.T) {
 	}).Err())
 	m.unthrottle()
 	m.awaitBlocker("tidemark recopy acct")
-	m.cli.Must("recopy", "acct")
-	m.cutover()
-	m.wantDocuments(1000, "acct", bson.M{"old": "acct"})
+	return m
 }

@@ -219,6 +219,11 @@ func (s *Side) Retire(ctx context.Context, live bool) error {
 	if _, err := s.RenameStaged(ctx, s.Config.Tables); err != nil {
 		return err
 	}
+	if !live && !s.Config.CopySpent {
+		if _, err := s.KeepStaged(ctx, s.Config.Tables, true); err != nil {
+			return err
+		}
+	}
 	if err := s.DropAllStaging(ctx); err != nil {
 		return err
 	}

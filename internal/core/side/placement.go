@@ -57,6 +57,8 @@ func (p Placement) OneLane(t *record.Table, collides bool) bool {
 // Arranger is a target that has shards within one Layout shard.
 type Arranger interface {
 	Stager
+	// KeepStaged puts what is still staged of some tables where only the operator drops it, and returns those places' names.
+	KeepStaged(ctx context.Context, tables []*record.Table, aborting bool) ([]string, error)
 	// Arrange changes nothing. It returns a placement for Config.Tables, which
 	// have these sizes, and the problems of those that it cannot place.
 	Arrange(ctx context.Context, sizes []Size) (Placement, []Problem, error)
@@ -64,6 +66,14 @@ type Arranger interface {
 	LostRules(t *record.Table) []record.Rule
 	// PartCursors returns at least the cursors of one part, as Layout.PartOf numbers them. It needs no other part to answer.
 	PartCursors(ctx context.Context, part int) (Cursors, error)
+}
+
+// LandOrKeep is Land for tables whose copy is being given up. The rows of one that cannot land escape every comparison, so it keeps them, and says where.
+func (s Side) LandOrKeep(ctx context.Context, aborting bool, tables ...*record.Table) (kept []string, _ error) {
+	if err := s.Land(ctx, tables...); err != nil || s.As.Arranger == nil {
+		return nil, err
+	}
+	return s.As.Arranger.KeepStaged(ctx, tables, aborting)
 }
 
 // PartCursors is Arranger.PartCursors for any side.

@@ -42,6 +42,11 @@ func (on Shelf) stem(name string) string {
 	return string(on) + name + "."
 }
 
+// nameFor is what a collection is called on the shelf, where it is filed under a name.
+func (on Shelf) nameFor(name string, c store.CatalogEntry) string {
+	return fmt.Sprintf("%s%x", on.stem(name), c.Info.UUID.Data[:shelvedIDBytes])
+}
+
 // Holding lists the collections on the shelf that have had a name.
 func (on Shelf) Holding(catalog map[string]store.CatalogEntry, name string) (shelved []store.CatalogEntry) {
 	stem := on.stem(name)
@@ -141,10 +146,13 @@ func HadCopy(st *store.State, catalog map[string]store.CatalogEntry, name string
 
 // MoveTo renames a collection onto a shelf.
 func (s *Shaper) MoveTo(ctx context.Context, on Shelf, c store.CatalogEntry) error {
+	return s.putAway(ctx, c, on.nameFor(c.Name, c))
+}
+
+func (s *Shaper) putAway(ctx context.Context, c store.CatalogEntry, shelved string) error {
 	if err := s.CallOffBuilds(ctx, c.Name); err != nil {
 		return err
 	}
-	shelved := fmt.Sprintf("%s%x", on.stem(c.Name), c.Info.UUID.Data[:shelvedIDBytes])
 	if _, err := store.Durably(ctx, s.Admin, store.Doc("renameCollection", s.Namespace(c.Name), "to", s.Namespace(shelved), "collectionUUID", c.Info.UUID)); err != nil {
 		return fmt.Errorf("put collection %q away, which waits for every open transaction and index build on it: %w", c.Name, err)
 	}

@@ -206,6 +206,42 @@ func (s *Shaper) optionsOf(ctx context.Context, c *store.Collection) (id *bson.B
 	return listed[0].UUID, carried, others, err
 }
 
+// KeepStaged implements side.Arranger. It shelves the tables' staging collections that hold rows, under the tables' own names.
+func (s *Shaper) KeepStaged(ctx context.Context, tables []*record.Table, aborting bool) (kept []string, _ error) {
+	if !slices.ContainsFunc(tables, func(t *record.Table) bool { return s.Config.Placement.Staged[t.Name] > 0 }) {
+		return nil, nil
+	}
+	catalog, err := s.stagingCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	on := KeptShelf
+	if aborting {
+		on = AbortedShelf
+	}
+	for name, c := range catalog {
+		at := slices.IndexFunc(tables, func(t *record.Table) bool { return strings.HasPrefix(name, s.StagingPrefix()+store.TableLabel(t.Name)) })
+		if at < 0 {
+			continue
+		}
+		if empty, err := s.IsEmpty(ctx, name); err != nil {
+			return nil, err
+		} else if empty {
+			continue
+		}
+		shelved := on.nameFor(tables[at].Collection, c)
+		if err := s.Unblocked(ctx, store.AbandonedAfter, func() error { return s.putAway(ctx, c, shelved) }); err != nil {
+			return nil, err
+		}
+		kept = append(kept, shelved)
+	}
+	return kept, nil
+}
+
+func (s *Shaper) stagingCatalog(ctx context.Context) (map[string]store.CatalogEntry, error) {
+	return s.CatalogOf(ctx, store.Doc("name", bson.Regex{Pattern: "^" + regexp.QuoteMeta(s.StagingPrefix())}))
+}
+
 // DropStagingBefore drops the staging collections that some tables have from earlier generations.
 func (s *Shaper) DropStagingBefore(ctx context.Context, tables []*record.Table, generation int64) error {
 	return s.dropStaging(ctx, func(label string) bool {
@@ -230,7 +266,7 @@ func (s *Shaper) DropAllStaging(ctx context.Context) error {
 
 func (s *Shaper) dropStaging(ctx context.Context, unwanted func(label string) bool) error {
 	prefix := s.StagingPrefix()
-	catalog, err := s.CatalogOf(ctx, store.Doc("name", bson.Regex{Pattern: "^" + regexp.QuoteMeta(prefix)}))
+	catalog, err := s.stagingCatalog(ctx)
 	if err != nil {
 		return err
 	}

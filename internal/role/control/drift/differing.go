@@ -51,7 +51,7 @@ type place struct {
 func (k *Keeper) KeepDiffering(ctx context.Context, now schedule.Situation, t *record.Table, scrutiny plan.Scrutiny, pace Pace, mark *Bookmark) error {
 	keep, err := k.beginKeeping(ctx, now, true)
 	if err == nil {
-		err = now.Direction.Standby.Land(ctx, t)
+		err = k.Land(ctx, now, t)
 	}
 	if err != nil {
 		return err

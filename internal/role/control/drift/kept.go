@@ -90,7 +90,7 @@ func (k *Keeper) KeepDrifted(ctx context.Context, now schedule.Situation, wanted
 
 // KeepTable keeps all the standby's rows of a small table, or fails having kept none.
 func (k *Keeper) KeepTable(ctx context.Context, now schedule.Situation, t *record.Table) error {
-	if err := now.Direction.Standby.Land(ctx, t); err != nil {
+	if err := k.Land(ctx, now, t); err != nil {
 		return err
 	}
 	var entries []side.Entry
@@ -114,6 +114,16 @@ func (k *Keeper) KeepTable(ctx context.Context, now schedule.Situation, t *recor
 		return err
 	}
 	return cmp.Or(keep.store(ctx), keep.announce(ctx))
+}
+
+// Land has the standby's scans show a table's staged rows, or else puts on record where they are kept.
+func (k *Keeper) Land(ctx context.Context, now schedule.Situation, t *record.Table) error {
+	kept, err := now.Direction.Standby.LandOrKeep(ctx, false, t)
+	if err == nil && len(kept) > 0 {
+		text := fmt.Sprintf("the rows loaded of table %q cannot be compared, and are kept in %q", t.Name, kept)
+		_, err = k.term.Apply(ctx, migration.Noted{By: api.Operator(ctx), Text: text})
+	}
+	return err
 }
 
 func (k *Keeper) beginKeeping(ctx context.Context, now schedule.Situation, lenient bool) (*keeping, error) {

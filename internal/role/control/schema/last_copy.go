@@ -32,6 +32,14 @@ func (f *Follower) spareLastCopies(ctx context.Context, now schedule.Situation, 
 	if err := f.drift.KeepDrifted(ctx, now, atRisk); err != nil {
 		return refuseRecopy(live, map[string]string{string(live): fmt.Sprintf("the %s's rows that differ could not be kept: %v", live.Other(), err)})
 	}
+	// No comparison follows for a table in mid-copy, though its copy may be whole but for a name that it cannot take.
+	for _, name := range request.Tables {
+		if t := now.Sides.Table(name); t != nil && atRisk(name) && scrutinyLeft(now.State, name) == plan.NoScrutiny {
+			if err := f.drift.Land(ctx, now, t); err != nil {
+				return refuseRecopy(live, map[string]string{name: fmt.Sprintf("the rows loaded of table %q could not be kept: %v", name, err)})
+			}
+		}
+	}
 	return nil
 }
 

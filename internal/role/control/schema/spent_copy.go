@@ -116,8 +116,10 @@ func (f *Follower) compareCopy(ctx context.Context, now schedule.Situation, s ca
 	}
 	ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
 	defer cancel()
-	if err := now.Sides.Target.Land(ctx, tables...); err != nil {
+	if kept, err := now.Sides.Target.LandOrKeep(ctx, true, tables...); err != nil {
 		return err
+	} else if len(kept) > 0 {
+		return fmt.Errorf("the rows in %q could not be given their table's name, and cannot be compared", kept)
 	}
 	sizes, err := now.Sides.Target.Sizes(ctx)
 	if err != nil {
