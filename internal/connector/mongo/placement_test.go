@@ -40,6 +40,7 @@ func TestPlacement(t *testing.T) {
 		"AStagedTableLands":                  stagedTableLands,
 		"TooManyNotesLandATableEarly":        tooManyNotesLandATableEarly,
 		"StagingIsGivenUp":                   stagingIsGivenUp,
+		"StagingThatCannotLandIsKept":        stagingThatCannotLandIsKept,
 		"StagingReplacesNoLiveCollection":    stagingReplacesNoLiveCollection,
 		"ManyRowsAreIndexedBySeveralBuilds":  manyRowsAreIndexedBySeveralBuilds,
 		"ALateLaneFailsNoOtherOfItsGroup":    lateLaneFailsNoOther,

@@ -208,6 +208,24 @@ func stagingIsGivenUp(t *testing.T, c *mongotest.Cluster) {
 	f.require(err == nil && kept == 5, "an abort has kept %d rows of the copy: %v", kept, err)
 }
 
+func stagingThatCannotLandIsKept(t *testing.T, c *mongotest.Cluster) {
+	f := staged(t, c, 1000)
+	f.okay(f.side.Load(f.ctx, f.loadOf(manyAccounts(5, 0)...)))
+	// That gives it another UUID, as a resharding does.
+	f.ok(f.admin.Collection(f.table.Collection).Drop(f.ctx))
+	f.ok(f.admin.CreateCollection(f.ctx, f.table.Collection))
+	f.ok(f.side.Retire(f.ctx, false))
+	catalog, err := f.side.Catalog(f.ctx)
+	f.ok(err)
+	var kept int64
+	for _, shelved := range shape.AbortedShelf.Holding(catalog, f.table.Collection) {
+		rows, err := f.admin.Collection(shelved.Name).CountDocuments(f.ctx, store.Doc())
+		f.ok(err)
+		kept += rows
+	}
+	f.require(kept == 5 && len(f.stagingNames()) == 0, "an abort has kept %d rows, in %q", kept, slices.Sorted(maps.Keys(catalog)))
+}
+
 // A live target that is restored to the time of its copy, and then taken as it is, is in this state.
 func stagingReplacesNoLiveCollection(t *testing.T, c *mongotest.Cluster) {
 	f := staged(t, c, 1000)
