@@ -56,7 +56,7 @@ It also read in page order, which needs a check of the file node and notes up to
 
 The bound is twice the table's rows, and at least 65,536 notes. The leader counts them, so they can pass it while no control node leads. They take about 16 bytes each, and no worker's memory.
 
-An early landing also solved a case that the first design had missed. `recopy`, `leave` and `abort` compare the target's rows with the source before they destroy them, in case the source has lost some. They would have found an empty collection. They now land the table first.
+An early landing also solved a case that the first design had missed. `recopy`, `leave` and `abort` compare the target's rows with the source before they destroy them, in case the source has lost some. They would have found an empty collection. They now land the table first. If a zone or a resharding forbids that, they rename its staging collection to a shelf that only the operator empties.
 
 ## The watch cost as much as the inserts
 
@@ -132,7 +132,7 @@ Two things went wrong, and both rested on a guess about the table's own collecti
 - The gate still waits for every lane to pass its latest read, which the hold has made needless.
 - Drills killed and froze leaders, workers, routers and primaries around the inserts, the renames and the re-reads, and ended with every value equal.
 - The staging collection is closed as `_tidemark` is, by its name and the write block. An administrator's write there is not on the record of foreign writes. The sweep finds it as drift, unless a re-read has replaced it.
-- A staging collection that cannot land is dropped by an abort, uncompared.
+- `recopy` and `leave` compare no table in its first copy, staged or not. A `recopy` that names no table then also drops a staging collection that cannot land.
 - Until a table lands, the target has only the keys of its changes. If the source loses those, no copy has them.
 - The model follows one key and one lane. It lacks restores, the way back, and several shards in one rename.
 - A table notes from the start of the copy, though its scan may begin hours later. Noting only the ranges whose scan has begun would halve the re-read.
