@@ -11,6 +11,7 @@ Each entry is one design decision, with the options, their numbers and the choic
 - [Both databases keep a copy of the record](the-databases-keep-the-record.md)
 - [One record says who owns each table](one-record-for-each-table.md)
 - [Four changes to replay over many tables, timed one by one](four-changes-to-replay-over-many-tables.md)
+- [Work that is kept in the history](work-that-is-kept.md)
 - [The connectors, split by job](connectors-split-by-job.md)
 - [The merged build, timed against v0.6.0](the-merge-against-the-release.md)
 - [Where the time goes in the main job, on 32 machines](where-the-time-goes.md)

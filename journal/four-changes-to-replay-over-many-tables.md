@@ -60,12 +60,3 @@ A load of 80,000 that began right after the rollback lagged by 2.9, 5.8 and 0.8 
 
 Two drills ran by hand with 115 tables, every table quiet and every batch spaced and grouped, on two shards of three members. In the second the watch also rested under any load. Each had 15 faults and kept every promise.
 So did a migration of those tables that v0.6.0 began. The changes to the drill are in commit 1aec81f7.
-
-## Other work that is kept
-
-| Commit | Has |
-|---|---|
-| d853774c | The exhaustive model of loads under a temporary name, and their specification |
-| 1a58cbc6 | `peak-large`, in which the 20 busiest tables are large |
-| 7b2d02e1 | A gate inside the users' own role on MongoDB, which ends three leaks for those who hold such a role |
-| 56d16ec2 | A prototype of [a second login for rows](a-second-login-for-rows.md) |
