@@ -5,6 +5,7 @@ Each entry is one design decision, with the options, their numbers and the choic
 ## The control plane and replay
 
 - [One way to refuse a setup that could go wrong](risks-accepted-by-name.md)
+- [The tables that are free are locked first](free-tables-first.md)
 - [A worker's window, and workers kept for replay](a-workers-window.md)
 - [A control node never trusts its own disk](control-node-disks.md)
 - [The control plane: one leader hands out work, and etcd keeps the record](control-plane.md)
