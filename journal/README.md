@@ -8,6 +8,7 @@ Each entry is one design decision, with the options, their numbers and the choic
 - [The tables that are free are locked first](free-tables-first.md)
 - [A worker's window, and workers kept for replay](a-workers-window.md)
 - [A control node never trusts its own disk](control-node-disks.md)
+- [Waking the sessions cost a look through all their plans](waking-sessions-cost-their-plans.md)
 - [The control plane: one leader hands out work, and etcd keeps the record](control-plane.md)
 - [Both databases keep a copy of the record](the-databases-keep-the-record.md)
 - [One record says who owns each table](one-record-for-each-table.md)
