@@ -12,6 +12,7 @@ Each entry is one design decision, with the options, their numbers and the choic
 - [The control plane: one leader hands out work, and etcd keeps the record](control-plane.md)
 - [Both databases keep a copy of the record](the-databases-keep-the-record.md)
 - [One record says who owns each table](one-record-for-each-table.md)
+- [Running lanes take up the orders that only settle tables](new-orders-for-running-lanes.md)
 - [Four changes to replay over many tables, timed one by one](four-changes-to-replay-over-many-tables.md)
 - [The connectors, split by job](connectors-split-by-job.md)
 - [The merged build, timed against v0.6.0](the-merge-against-the-release.md)

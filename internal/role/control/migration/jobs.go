@@ -135,8 +135,16 @@ func (e TablesCopied) apply(c *Change) error {
 		return errNoChange
 	}
 	job.Without = slices.Sorted(slices.Values(slices.Concat(job.Without, tables)))
-	c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: tables, AfterCopy: true})
+	c.addSweepAfter(*job, plan.Job{Kind: plan.Sweep, Tables: tables, AfterCopy: true})
 	return nil
+}
+
+// addSweepAfter queues the sweep of tables that a copy is done with. The lanes then have to read those back,
+// and do all else as before, unless they have been applying skipped deletions for the copy.
+func (c *Change) addSweepAfter(copied, sweep plan.Job) {
+	if c.addJobForNewOrders(sweep); len(copied.Spare) == 0 {
+		c.Settling = c.Generation
+	}
 }
 
 // SweepAsked queues a sweep in place of any that an earlier request asked for.
