@@ -18,6 +18,7 @@ Each entry is one design decision, with the options, their numbers and the choic
 - [The merged build, timed against v0.6.0](the-merge-against-the-release.md)
 - [Where the time goes in the main job, on 32 machines](where-the-time-goes.md)
 - [Few lanes and one shard for a quiet table](placing-many-tables.md)
+- [One move of the bookmark covers several batches](one-move-for-several-batches.md)
 - [A cursor for each lane, not a position in each document](lane-cursors.md)
 - [A side's capabilities are found once, when it is opened](capabilities-found-at-open.md)
 - [What the merge got wrong in PostgreSQL and in the rollback without a target](the-merged-sql-and-the-way-out.md)
