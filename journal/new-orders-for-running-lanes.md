@@ -20,6 +20,6 @@ The feeds still start again in three cases.
 - **A worker that has missed a generation**, and cannot tell what that one changed.
 - **A copy that spares rows**, since the lanes then also stop applying skipped deletions.
 
-The lag has not been timed with this.
+The sweep at the end of a copy is queued in the same way, so every run of the simulation takes this path. The lag has not been timed with this.
 
-**Tests.** `TestIdleLanesStampNewOrdersAtOnceAndGoOn`, `TestTablesThatAreCopiedAheadAreSweptOnceAndSettled`.
+**Tests.** `TestIdleLanesStampNewOrdersAtOnceAndGoOn`, `TestTablesThatAreCopiedAheadAreSweptOnceAndSettled`, `TestReplayGoesOnFromTheCopyIntoTheSweepWithoutOpeningItsLogAgain`.

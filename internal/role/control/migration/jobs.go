@@ -103,8 +103,10 @@ func (e JobDone) apply(c *Change) error {
 		c.bringOver(plan.Job{Shards: job.Shards, Spare: job.Spare})
 	case plan.Edit:
 		c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: job.Tables, Repair: c.Live == side.Source, Only: job.Only})
-	case plan.Copy, plan.Rewatch:
-		c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: job.Tables, Without: job.Without, AfterCopy: job.Kind == plan.Copy && job.Shards == nil})
+	case plan.Copy:
+		c.addSweepAfter(job, plan.Job{Kind: plan.Sweep, Tables: job.Tables, Without: job.Without, AfterCopy: job.Shards == nil})
+	case plan.Rewatch:
+		c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: job.Tables, Without: job.Without})
 	}
 	if len(job.LateEdits) > 0 {
 		c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: slices.Sorted(maps.Keys(job.LateEdits)), Repair: c.Live == side.Source})
