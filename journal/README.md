@@ -21,6 +21,7 @@ Each entry is one design decision, with the options, their numbers and the choic
 - [One move of the bookmark covers several batches](one-move-for-several-batches.md)
 - [A cursor for each lane, not a position in each document](lane-cursors.md)
 - [A side's capabilities are found once, when it is opened](capabilities-found-at-open.md)
+- [A slow shard holds only its own rows](a-slow-shard-holds-only-its-own-rows.md)
 - [What the merge got wrong in PostgreSQL and in the rollback without a target](the-merged-sql-and-the-way-out.md)
 - [The page is rendered on the server](page-rendered-on-the-server.md)
 - [One large transaction: memory by feed, and upserts from the last key down](replay-of-a-large-transaction.md)
