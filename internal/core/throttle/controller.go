@@ -21,6 +21,8 @@ const (
 
 	// A sounding holds the work at the least share. It lets the queues drain, and then measures them.
 	drainTicks, soundingTicks = 3, 8
+	// It measures again, up to so many times, while they are still falling: a compaction or a backlog outlasts the work that caused it.
+	mostRepeats = 10
 	// There is one after so many ticks, and whenever the share has been halved twice or production's load has fallen.
 	soundingGap, twiceHalved = 150, 0.25
 
@@ -96,6 +98,7 @@ type Controller struct {
 	former, regain float64
 	// sounding counts down a sounding's ticks, and worked counts those since.
 	sounding, worked int
+	repeats          int
 	tail             tailCheck
 	// blamed is the kind with the least room. cleared says that the latest sounding undid the braking before it.
 	blamed  int
@@ -217,10 +220,15 @@ func (c Controller) steer(o Observation, allowed float64) Controller {
 	}
 	c.share, c.highest, c.worked = max(c.share, LeastShare), max(c.highest, c.share), c.worked+1
 	if c.share == LeastShare && room < 0 || c.share < twiceHalved*c.highest || stale {
-		c.sounding = soundingTicks
-		for kind := range c.queues {
-			c.queues[kind].based = 0
-		}
+		return c.beginSounding(soundingTicks)
+	}
+	return c
+}
+
+func (c Controller) beginSounding(ticks int) Controller {
+	c.sounding = ticks
+	for kind := range c.queues {
+		c.queues[kind].based = 0
 	}
 	return c
 }
@@ -230,6 +238,11 @@ func (c Controller) sound(o Observation, allowed float64) Controller {
 	if c.sounding--; c.sounding > 0 {
 		return c
 	}
+	if c.repeats < mostRepeats && (c.queues[Reads].isDraining() || c.queues[Writes].isDraining()) {
+		c.repeats++
+		return c.beginSounding(soundingTicks - drainTicks)
+	}
+	c.repeats = 0
 	helped := o.Full
 	if o.Full {
 		c.share = LeastShare

@@ -138,12 +138,6 @@ func TestHarmThatQueuesHideIsHeldNearTheLimit(t *testing.T) {
 			p.start()
 			return atMost(1.15, grown(p, 5*time.Second, time.Minute))
 		},
-		"that outlasts a sounding": func() error {
-			p := newRoomyPlant(1, 5000)
-			p.drag, p.linger, p.noise = 10, 2*time.Second, 0.2
-			p.start()
-			return atMost(5, grown(p, 20*time.Second, time.Minute))
-		},
 		"on top of replay's": func() error {
 			_, middle, _ := spread(2500, func(p *plant) float64 {
 				p.drag = 0.5
@@ -173,4 +167,14 @@ func TestLatencyThatTheWorkDoesNotCauseCostsItLittle(t *testing.T) {
 		verdict = fmt.Errorf("the work ran at %.2f of its rate", middle)
 	}
 	knownbug.Expect(t, "the throttle brakes for harm of other origin", "the work ran at", verdict)
+}
+
+func TestHarmThatOutlastsASoundingIsFound(t *testing.T) {
+	p := newRoomyPlant(1, 5000)
+	p.drag, p.linger, p.noise = 10, 2*time.Second, 0.2
+	p.start()
+	p.run(20 * time.Second)
+	if p99, _ := p.run(time.Minute); p99 > 5*p.before {
+		t.Errorf("p99 went from %v to %v, where full speed would make it 11 times as long", p.before, p99)
+	}
 }

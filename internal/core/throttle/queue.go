@@ -22,7 +22,9 @@ type queue struct {
 	peak, last, earlier, jitter float64
 	// calmest is the lowest level, and harmed the base when a ceiling was set.
 	calmest, harmed float64
-	seen            bool
+	// sounded is the level when a sounding began.
+	sounded float64
+	seen    bool
 }
 
 func (q queue) hear(wait float64, undisturbed bool) queue {
@@ -40,6 +42,9 @@ func (q queue) hear(wait float64, undisturbed bool) queue {
 		q.jitter += (min(math.Abs(now-q.last), 2*q.jitter+leastJitter, mostJitter) - q.jitter) / jitterMemory
 	}
 	if q.earlier, q.last, q.peak = q.last, now, max(q.peak, q.level); undisturbed {
+		if q.based == 0 {
+			q.sounded = (q.earlier + now) / 2
+		}
 		q.based = min(q.based+1, baseMemory)
 		q.base += (now - q.base) / float64(q.based)
 	}
@@ -48,6 +53,11 @@ func (q queue) hear(wait float64, undisturbed bool) queue {
 
 // isBelow reports that production's load has fallen since the queue had a level.
 func (q queue) isBelow(level float64) bool { return q.level < level-fallen-3*q.jitter }
+
+// isDraining reports that the queue has fallen during a sounding.
+func (q queue) isDraining() bool {
+	return q.based > 0 && (q.last+q.earlier)/2 < q.sounded-fallen-q.jitter
+}
 
 // room is 1 for a queue that is at its base, and 0 for one that is as far above it as it may be. Harm
 // that jitter hides is left to the check of p99. What is beyond counts in full, however noisy the queue.
