@@ -44,6 +44,12 @@ func BenchmarkCausesOfSlowdown(b *testing.B) {
 	time.Sleep(2 * time.Second)
 	fmt.Println("step, s | reads: p50, p99, pooled; writes: p99 (us) | % of the primary: busy, stolen | a call's us: run, queued | % of a core: senders, Tidemark | MB/s")
 	for step := range strings.SplitSeq(*causes, ",") {
+		for step == "sweep" && r.cluster.Status().Phase == api.Copying {
+			time.Sleep(500 * time.Millisecond)
+		}
+		if step == "ready" {
+			r.cluster.Ready()
+		}
 		ctx, cancel := context.WithTimeout(b.Context(), time.Duration(*causeSeconds)*time.Second)
 		wait := func() { <-ctx.Done() }
 		during := func(phase api.Phase) func() {
@@ -57,7 +63,7 @@ func BenchmarkCausesOfSlowdown(b *testing.B) {
 			}
 		}
 		switch kind, rate, _ := strings.Cut(step, "="); kind {
-		case "none", "replay":
+		case "none", "replay", "ready":
 			m.measure(step, wait)
 		case "spin": // The other cores compute.
 			m.measure(step, func() { spin(ctx) })
@@ -72,7 +78,7 @@ func BenchmarkCausesOfSlowdown(b *testing.B) {
 		case "elsewhere": // The copy of another server, with no throttle.
 			r.cluster.Must("start", "-f", r.file(other.URL(pgtest.Migrator), ""))
 			m.measure(step, during(api.Copying))
-			r.cluster.Must("abort")
+			r.cluster.Must("abort", "--accept-loss", "source")
 		case "start": // The copy is held back, so what follows is replay alone.
 			m.measure(step, func() { r.cluster.Must("start", "-f", r.file(r.source, "max_rate: 1B")) })
 		case "copy": // With default settings, or as copy=28MB at that rate.
@@ -83,18 +89,12 @@ func BenchmarkCausesOfSlowdown(b *testing.B) {
 			}
 			m.measure(step, during(api.Copying))
 		case "sweep":
-			during(api.Copying)()
 			m.measure(step, during(api.Verifying))
-		case "ready":
-			r.cluster.Ready()
-			m.measure(step, func() { time.Sleep(time.Duration(*causeSeconds) * time.Second) })
 		case "guards": // Tidemark is frozen, which leaves its triggers and checks. This must be the last step.
 			for _, n := range r.cluster.Nodes {
 				check(b, n.Pause())
 			}
 			m.measure(step, wait)
-		case "abort":
-			r.cluster.Must("abort")
 		default:
 			b.Fatalf("there is no step %q", step)
 		}
