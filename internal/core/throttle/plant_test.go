@@ -24,11 +24,16 @@ type plant struct {
 	collisions float64
 	// toll is how much longer every request takes while there is any work at all.
 	toll float64
+	// drag is how much longer every request takes under the work's whole appetite.
+	// linger is how long that harm goes on, as a compaction's does, and debt is the share that is still felt.
+	drag, debt float64
+	linger     time.Duration
 	// slowness multiplies every latency. So does chance, by a factor whose logarithm
 	// has a standard deviation of noise. Half of that is weather, which lasts for seconds.
 	slowness, noise, weather float64
 	backlog                  float64
 
+	job              uint64
 	working, probed  bool
 	maxGrowth        float64
 	before           float64
@@ -52,7 +57,7 @@ func (p *plant) run(d time.Duration) (p99, share float64) {
 	var all tally
 	p.spared = tally{}
 	for range d / Tick {
-		o := Observation{Working: p.working, Probed: p.probed, MaxGrowth: p.maxGrowth}
+		o := Observation{Working: p.working, Job: p.job, Probed: p.probed, MaxGrowth: p.maxGrowth}
 		if p.working {
 			if o.Used = p.appetite; p.applied.Share > 0 {
 				o.Used = min(o.Used, p.applied.Share)
@@ -82,7 +87,8 @@ func (p *plant) serve(used float64) latency.Counts {
 	slowness := p.slowness * math.Exp(p.noise*(p.weather+p.random.NormFloat64())/math.Sqrt2)
 	busy := p.busy + p.replay + used*p.weight/p.cores
 	p.backlog = max(p.backlog+(busy-1)*Tick.Seconds(), 0)
-	alone, stretch := p.stretch(p.busy), p.stretch(busy)*(1+min(p.toll, 1e6*used))
+	p.debt += (used - p.debt) * Tick.Seconds() / max(p.linger, Tick).Seconds()
+	alone, stretch := p.stretch(p.busy), p.stretch(busy)*(1+p.drag*p.debt/p.appetite+min(p.toll, 1e6*used))
 	var took, spared histogram
 	for range int(p.perSecond * Tick.Seconds()) {
 		seconds := slowness * serviceSeconds * math.Exp(0.4*p.random.NormFloat64())
