@@ -44,11 +44,13 @@ func (f *fixture) reread(source []record.Row, seen uint64) (noted map[string]boo
 	}
 	f.ok(retry.Until(f.ctx, func() (bool, error) { return f.apply() == nil && len(f.side.Landed()) > 0, nil }))
 	for lane := 0; lane < f.side.Layout().Lanes; {
-		notes, err := f.side.Notes(f.ctx, side.Lane{Index: lane}, f.table, 2)
+		notes, err := f.side.Notes(f.ctx, side.Lane{Index: lane}, f.table, "", 2)
 		if f.ok(err); len(notes.Pages) == 0 {
 			lane++
 			continue
 		}
+		later, err := f.side.Notes(f.ctx, side.Lane{Index: lane}, f.table, slices.Max(notes.Pages), 2)
+		f.require(err == nil && (len(later.Pages) == 0 || slices.Min(later.Pages) > slices.Max(notes.Pages)), "the pages %q follow %q: %v", later.Pages, notes.Pages, err)
 		batch, taken := f.batch(lane), min(2, len(notes.Keys))
 		for _, key := range notes.Keys[:taken] {
 			f.require(f.side.LaneOf(f.table, key) == lane, "lane %d has another's note", lane)

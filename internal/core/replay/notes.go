@@ -12,14 +12,16 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// This file reads again the keys that a lane noted while their table was staged: see side.Stager. Like embedded rows, they are
-// read between two commits and may be ahead of the cursor. Nothing relies on the table until the lane has passed what it read.
+// This file reads again the keys that a lane noted while their table was staged: see side.Stager. The rows are read
+// between two commits, and written once the lane has passed what the read may have seen: see heldRows.
 
 const (
 	// One commit writes at most mostNotes rows and settles mostSettled keys, so that the log's changes do not wait long for it. A table's first has firstNotes.
 	mostNotes, mostSettled, firstNotes = 1000, 4000, 128
 	// It should be about noteBatches times the size of a batch, and a read is given up at noteRoom times that.
 	noteBatches, noteRoom = 2, 4
+	// A lane reads on until it holds heldBatches times the size of a batch, so that lag does not leave it one commit for each wait.
+	heldBatches = 4
 	// notePatience is how long a lane first waits for a read. The table may be locked, and the lane has others to replay.
 	notePatience = 2 * time.Second
 )
@@ -32,12 +34,27 @@ type rereading struct {
 	restsUntil time.Time
 }
 
-// reread commits the rows of some noted keys, and reports whether more may be due at once.
+// reread reads some noted keys and commits some that it has read, and reports whether more may be due at once.
 func (l *lane) reread(ctx context.Context) (more bool, err error) {
 	stager := l.feed.Direction.Standby.As.Arranger
 	if stager == nil || l.read != l.cursor.Position {
 		return false, nil
 	}
+	most := heldBatches * l.queue.batchBytes
+	if l.held.grown > most && len(l.held.rows) > 1 {
+		l.held = heldRows{} // the notes are still stored
+	}
+	if l.held.bytes < most {
+		more = l.holdNotes(ctx, stager)
+	}
+	if r := l.held.take(l.cursor.Position); r != nil {
+		return true, l.commitNotes(ctx, r.writes, r.taken)
+	}
+	return more, ctx.Err()
+}
+
+// holdNotes reads as many noted keys as one commit should settle, and reports whether it may be called again at once.
+func (l *lane) holdNotes(ctx context.Context, stager side.Stager) (more bool) {
 	var writes []side.Change
 	var taken []side.Notes
 	room, settled := noteBatches*l.queue.batchBytes, 0
@@ -68,9 +85,10 @@ func (l *lane) reread(ctx context.Context) (more bool, err error) {
 		}
 	}
 	if len(taken) == 0 {
-		return more, ctx.Err()
+		return more
 	}
-	return true, l.commitNotes(ctx, writes, taken)
+	l.held.add(writes, taken, side.EndOf(l.ahead))
+	return true
 }
 
 func (l *lane) rereadingOf(t *record.Table) *rereading {
@@ -87,7 +105,7 @@ func (l *lane) rereadingOf(t *record.Table) *rereading {
 func (l *lane) readNotes(ctx context.Context, t *record.Table, r *rereading, most int) (side.Notes, []side.Change, error) {
 	ctx, cancel := context.WithTimeout(ctx, r.patience)
 	defer cancel()
-	notes, err := l.feed.Direction.Standby.As.Arranger.Notes(ctx, l.id, t, most)
+	notes, err := l.feed.Direction.Standby.As.Arranger.Notes(ctx, l.id, t, l.held.lastPage(t), most)
 	if l.feed.State.Tables[t.Name].Halt != nil { // only a new copy ends that
 		notes.Keys = nil
 	}
@@ -101,7 +119,7 @@ func (l *lane) readNotes(ctx context.Context, t *record.Table, r *rereading, mos
 	entries, err := l.readAhead(ctx, []side.LookupRequest{request}, l.cursor.Position)
 	changes := make([]side.Change, len(entries))
 	for i, entry := range entries {
-		changes[i] = side.Change{Kind: side.Put, Table: t, Key: request.Keys[i], Row: entry.Row, Problem: entry.Problem, Position: l.cursor.Position, Existed: true}
+		changes[i] = side.Change{Kind: side.Put, Table: t, Key: request.Keys[i], Row: entry.Row, Problem: entry.Problem, Existed: true}
 		if entry.Problem != "" {
 			changes[i].Kind = side.Unfit
 		} else if entry.Row == nil {
@@ -151,7 +169,13 @@ func (l *lane) commitNotes(ctx context.Context, changes []side.Change, taken []s
 			r := l.rereadingOf(notes.Table)
 			r.most, r.restsUntil = max(min(r.most, len(writes))/2, 1), time.Now().Add(time.Duration(i)*idleInterval)
 		}
+		l.held = heldRows{} // later readings lack the keys that this one had
 		return nil
+	}
+	for _, notes := range taken {
+		if r := l.rereadingOf(notes.Table); len(notes.Keys) > 0 && r.patience == notePatience { // they are in new pages, and no read has failed
+			r.restsUntil = time.Time{}
+		}
 	}
 	return err
 }

@@ -40,9 +40,12 @@ func landWith(p *memtest.Pair, ids ...int64) *landed {
 
 func (l *landed) Landed() []*record.Table { return []*record.Table{l.table} }
 
-func (l *landed) Notes(_ context.Context, _ side.Lane, t *record.Table, _ int) (side.Notes, error) {
+func (l *landed) Notes(_ context.Context, _ side.Lane, t *record.Table, after string, _ int) (side.Notes, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if after != "" {
+		return side.Notes{Table: t}, nil
+	}
 	return side.Notes{Table: t, Pages: []string{"page"}[:min(len(l.keys), 1)], Keys: l.keys}, nil
 }
 
@@ -78,13 +81,7 @@ func TestNotedKeysAreReadAgainWhileTheyChange(t *testing.T) {
 		replaying.Wait()
 		// The lane passes these as it notes them.
 		p.Do(p.PutOp(1, 2), p.DeleteOp(2), p.PutOp(3, 2))
-		head, err := p.Live.Head(t.Context(), 0)
-		p.Must(err)
-		p.Start[0] = head
-		cursors, err := p.Standby.Cursors(t.Context(), 0)
-		p.Must(err)
-		from := cursors[side.Lane{}]
-		p.Must(p.Standby.Apply(t.Context(), side.Batch{From: from, To: side.Cursor{Generation: 1, Position: head, Batches: from.Batches + 1}}))
+		skipToHead(t, p)
 
 		l, resume := landWith(p, 1, 2, 3, 4), p.Stall(p.Source, "Lookup")
 		own(t, p)
@@ -96,7 +93,7 @@ func TestNotedKeysAreReadAgainWhileTheyChange(t *testing.T) {
 		wantHistory(t, p, 1, 1, 2)
 		wantHistory(t, p, 2, 1, memtest.NoRow)
 		wantHistory(t, p, 4, 1) // which was stored as it is
-		cursors, err = p.Standby.Cursors(t.Context(), 0)
+		cursors, err := p.Standby.Cursors(t.Context(), 0)
 		p.Must(err)
 		if keys, _ := l.left(); keys > 0 || p.Value(p.Target, 3) != 4 || cursors[side.Lane{}].Seen != last.Commit {
 			t.Errorf("%d keys are left, row 3 has %d, and the cursors are %v", keys, p.Value(p.Target, 3), slices.Collect(maps.Values(cursors)))

@@ -15,8 +15,9 @@ import (
 type Stager interface {
 	// Landed returns the tables whose notes are due, as far as Apply has seen. It does no I/O.
 	Landed() []*record.Table
-	// Notes returns some of a lane's notes of a table that has landed, with about most keys. It has no Pages if none are left.
-	Notes(ctx context.Context, lane Lane, t *record.Table, most int) (Notes, error)
+	// Notes returns some of a lane's notes of a table that has landed, with about most keys, from the pages whose names are greater than after.
+	// It has no Pages if none are left there.
+	Notes(ctx context.Context, lane Lane, t *record.Table, after string, most int) (Notes, error)
 	// BoundNotes lands those of the tables that have more notes than their placement allows. Their copy goes on.
 	BoundNotes(ctx context.Context, tables []*record.Table) error
 	// Land lands each of the tables that still can.

@@ -137,7 +137,7 @@ func (s *Receiver) keepNotes(ctx context.Context, v *store.View, batch side.Batc
 		taken, pages[batch.Lane] = append(taken, notes.Pages...), s.appendPages(pages[batch.Lane], path.Dir(notes.Pages[0])+"/", batch.Lane, batch, notes.Keys)
 	}
 	if len(taken) > 0 {
-		// Rows that were read for notes which are gone could be ahead of the cursor after the copy has ended.
+		// Notes that are gone may be an earlier copy's.
 		result, err := s.shelfOf(batch.Lane).DeleteMany(ctx, store.Doc("_id", store.Doc("$in", taken), "place", s.Guards.PlaceOf(batch.Lane)))
 		if err != nil {
 			return nil, nil, err
@@ -211,13 +211,14 @@ func (s *Receiver) Landed() (tables []*record.Table) {
 }
 
 // Notes implements side.Stager.
-func (s *Receiver) Notes(ctx context.Context, lane side.Lane, t *record.Table, most int) (side.Notes, error) {
+func (s *Receiver) Notes(ctx context.Context, lane side.Lane, t *record.Table, after string, most int) (side.Notes, error) {
 	notes, landed := side.Notes{Table: t}, s.landed()
 	at := slices.IndexFunc(landed, func(g store.Staging) bool { return g.Table == t.Name })
 	if at < 0 {
 		return notes, nil
 	}
-	filter := store.Doc("_id", store.Under(fmt.Sprint(s.notesOf(landed[at]), lane.Index, "/")), "place", s.Guards.PlaceOf(lane))
+	ids := append(store.Under(fmt.Sprint(s.notesOf(landed[at]), lane.Index, "/")), bson.E{Key: "$gt", Value: after})
+	filter := store.Doc("_id", ids, "place", s.Guards.PlaceOf(lane))
 	found, err := s.shelfOf(lane).Find(ctx, filter, options.Find().SetHint(byID).SetLimit(int64(min(most, pagesAtOnce))).SetBatchSize(pagesAtOnce+1))
 	pages, err := store.All[page](ctx, found, err)
 	seen := map[string]bool{}

@@ -11,6 +11,8 @@ type setting struct {
 
 	sleeper, bounded, staleListings         bool
 	crashes, restarts, elections, strangers bool
+	// anyOrder lets a row go back, so that the search goes on to a lasting harm.
+	anyOrder bool
 }
 
 var (
@@ -35,9 +37,9 @@ const (
 	readNotedKeys
 	deleteAbsentKeys
 	compareCursor
-	pageMustExist
-	cursorTellsOfRead
-	passWhatWasRead
+	holdRereads
+	mergeByColumn
+	dropReplacedRows
 	holdLoads
 	duplicateNeedsMajority
 	onlyDuplicateIDIsStored
@@ -54,6 +56,7 @@ const (
 func expect(t *testing.T, name string, in setting, without rule, want harm) {
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
+		in.anyOrder = want != none && want != outOfOrder
 		got := explore(in, without)
 		t.Logf("%v in %d worlds: %s", got.harm, got.worlds, strings.Join(got.steps, "; "))
 		if got.harm != want {
@@ -87,10 +90,10 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 		readNotedKeys:             {"noted keys are read again", hotKey, wrongRow},
 		deleteAbsentKeys:          {"a key that is gone is deleted", hotKey, wrongRow},
 		compareCursor:             {"a re-read names its cursor", hotKey, wrongRow},
-		pageMustExist:             {"a re-read removes its page, or fails", hotKey, wrongRow},
-		cursorTellsOfRead:         {"the cursor tells how far ahead a re-read was", hotKey, unseenRow},
-		passWhatWasRead:           {"the copy ends once the lanes have passed that", hotKey, wrongRow},
-		holdLoads:                 {"a load waits for its lane", hotKey, unseenRow},
+		holdRereads:               {"a re-read waits for its lane", hotKey, outOfOrder},
+		mergeByColumn:             {"a held row takes in the partial changes that pass", hotKey, outOfOrder},
+		dropReplacedRows:          {"a held row gives way to a whole change", hotKey, outOfOrder},
+		holdLoads:                 {"a load waits for its lane", hotKey, outOfOrder},
 		duplicateNeedsMajority:    {"a duplicate needs its majority", elections, wrongRow},
 		onlyDuplicateIDIsStored:   {"no other error counts as stored", elections, wrongRow},
 		noTransactionWhileLoading: {"no load goes to the collection that is to be replaced", hotKey, wrongRow},

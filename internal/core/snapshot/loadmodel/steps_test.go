@@ -30,6 +30,9 @@ func (m *model) step(w *world, name string, can bool, change func(w *world)) {
 	if can {
 		m.scratch = *w
 		change(&m.scratch)
+		if !m.anyOrder {
+			m.scratch.show(w.own)
+		}
 		m.next(name, &m.scratch)
 	}
 }
@@ -56,9 +59,7 @@ func (m *model) lead(w *world) {
 	m.step(w, "open the gate", w.step == opening && (w.floor == loading || !m.keeps(noteBeforeScan)), func(w *world) { w.step = open })
 	m.step(w, "close the gate", w.step == open && w.stored, func(w *world) { w.step = closing })
 	read := !w.lane.noted || !m.keeps(readNotedKeys)
-	m.step(w, "find no notes", w.step == closing && w.floor == landed && read, func(w *world) { w.step = passing })
-	passed := w.lane.at >= w.lane.seen || !m.keeps(passWhatWasRead)
-	m.step(w, "remove the markers", w.step == passing && passed, func(w *world) {
+	m.step(w, "find no notes, and remove the markers", w.step == closing && w.floor == landed && read, func(w *world) {
 		if w.step = clean; w.own.doc.marked {
 			w.own.doc = document{}
 		}
@@ -149,12 +150,30 @@ func (m *model) insert(w *world, r read) bool {
 
 func (m *model) replay(w *world) {
 	for acted := w.floor; acted <= w.stage; acted++ {
-		m.step(w, "a batch commits", w.lane.at < w.end, func(w *world) {
-			w.lane.at++
-			if w.overtaken = w.reread.generation != 0; w.step > wiping {
+		pass := func(w *world) {
+			if w.lane.at++; w.step > wiping {
 				m.apply(w, w.log[w.lane.at], acted)
 			}
+		}
+		m.step(w, "a batch commits", w.lane.at < w.end, func(w *world) { pass(w); m.merge(w, w.log[w.lane.at]) })
+		m.step(w, "another owner's batch commits", w.lane.at < w.end && w.reread.generation != 0, func(w *world) {
+			if pass(w); m.keeps(compareCursor) { // it can never commit
+				w.reread, w.needless = read{}, false
+			}
 		})
+	}
+}
+
+// merge brings a held re-read up to a change that its owner has applied.
+func (m *model) merge(w *world, c commit) {
+	switch {
+	case w.reread.generation == 0:
+	case c.kind != patch:
+		if m.keeps(dropReplacedRows) {
+			w.reread.row, w.needless = row{}, true
+		}
+	case w.reread.row.exists() && m.keeps(mergeByColumn):
+		w.reread.row.short = c.row.short
 	}
 }
 
@@ -175,21 +194,24 @@ func (m *model) apply(w *world, c commit, acted stage) {
 	}
 }
 
-// readAgain writes what it has read at once, though that may be ahead of the cursor.
+// readAgain holds what it has read until the lane has passed it.
 func (m *model) readAgain(w *world) {
 	r, listed := w.reread, w.lane.noted || m.staleListings
-	m.step(w, "read the noted key", w.stage == landed && listed && (r.generation == 0 || w.overtaken), func(w *world) {
-		w.reread, w.overtaken = read{w.generation, w.end, w.log[w.end].row}, false
+	m.step(w, "read the noted key", w.stage == landed && listed && r.generation != w.generation, func(w *world) {
+		now := w.log[w.end].row
+		w.reread, w.needless = read{w.generation, w.end, now}, now.exists() && w.own.doc == document{row: now}
 	})
-	accepted := (!w.overtaken || !m.keeps(compareCursor)) && (w.lane.noted && r.generation == w.generation || !m.keeps(pageMustExist))
+	due := r.generation != 0 && (r.high <= w.lane.at || !m.keeps(holdRereads))
+	accepted := w.lane.noted && r.generation == w.generation
 	for acted := w.floor; acted <= w.stage; acted++ {
-		m.step(w, "the re-read commits", r.generation != 0 && accepted, func(w *world) {
-			if w.lane.noted, w.reread, w.overtaken = false, (read{}), false; m.keeps(cursorTellsOfRead) {
-				w.lane.seen = max(w.lane.seen, r.high)
-			}
-			if r.row.exists() {
+		m.step(w, "the re-read commits", due && accepted, func(w *world) {
+			needless := w.needless
+			w.lane.noted, w.reread, w.needless = false, read{}, false
+			switch {
+			case needless:
+			case r.row.exists():
 				m.apply(w, commit{put, r.row}, acted)
-			} else if m.keeps(deleteAbsentKeys) {
+			case m.keeps(deleteAbsentKeys):
 				m.apply(w, commit{kind: remove}, acted)
 			}
 		})

@@ -30,7 +30,6 @@ const (
 	opening
 	open
 	closing
-	passing // no note is left, and the lane has yet to pass what it read
 	clean
 	cutOver
 	served // the application has deleted the row on the target
@@ -48,8 +47,8 @@ const (
 
 // A lane is what commits with the cursor.
 type lane struct {
-	at, seen int8
-	noted    bool
+	at    int8
+	noted bool
 }
 
 // A read is the row as a loader or a lane found it, at the commit high.
@@ -97,12 +96,14 @@ type world struct {
 	stored         bool
 
 	lane lane
-	// These are in the memory of the lane's owner. A re-read is overtaken once another batch has moved the cursor.
-	reread                read
-	remembered, overtaken bool
+	// These are in the memory of the lane's owner. A re-read is needless if the table has its row without it.
+	reread               read
+	remembered, needless bool
 
 	staging [mostGenerations + 1]collection
 	own     collection
+	// shown has the latest of each column that the table has had in this generation. A deletion counts as the commit that made it.
+	shown row
 
 	faults int8
 	// halted says that a stranger's doing is the operator's to settle.
@@ -115,7 +116,7 @@ type harm int8
 const (
 	none harm = iota
 	wrongRow
-	unseenRow
+	outOfOrder
 	lateLoad
 	freeName
 	lostCollection
@@ -124,9 +125,32 @@ const (
 
 func (h harm) String() string {
 	return [...]string{
-		"no harm", "a wrong row", "a row that no cursor tells of, which a restore of the source would strand", "a late load makes a collection",
+		"no harm", "a wrong row", "a row goes back", "a late load makes a collection",
 		"the table's name is free for the application's writes", "a stranger's collection is dropped", "no way to a cutover",
 	}[h]
+}
+
+// show takes in the table's document, whose columns may only move on through the log.
+func (w *world) show(before collection) {
+	doc := w.own.doc
+	switch {
+	case w.step == wiping || w.step == served || w.halted:
+		w.shown = row{}
+	case doc.exists():
+		if doc.short < w.shown.short || !doc.marked && doc.long < w.shown.long {
+			w.harm = outOfOrder
+		}
+		w.shown = row{doc.short, max(doc.long, w.shown.long)}
+	// A table that lands early lacks the rows that replay wrote before the lanes began to note, until they are loaded.
+	case before.doc.exists() && w.shown.exists() && (before.uuid == w.own.uuid || w.step > open):
+		for w.log[w.shown.short-1].row.exists() {
+			if w.shown.short > w.end {
+				w.harm = outOfOrder
+				return
+			}
+			w.shown.short++
+		}
+	}
 }
 
 // harmIn is what must never be true.
@@ -140,8 +164,6 @@ func harmIn(w *world) harm {
 		return w.harm
 	case w.own.uuid == 0:
 		return freeName
-	case w.own.doc.short > max(w.lane.at, w.lane.seen)+1:
-		return unseenRow
 	case w.step >= clean && w.own.doc != document{row: want}:
 		return wrongRow
 	}

@@ -1,0 +1,116 @@
+package replay
+
+import (
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// heldBytes is about what a reading, a page or a key takes in memory beside its own bytes.
+const heldBytes = 64
+
+// heldRows are the rows that a lane has read again and may not write yet.
+//
+// A read has every change up to the lane's cursor, and none after its high watermark. So once the lane has passed the
+// watermark, the read with all the changes that have passed meanwhile is the row at the cursor. Their notes stay stored until then.
+type heldRows struct {
+	// readings are committed in this order, so a key need only be in the first that has it.
+	readings []*reading
+	rows     map[heldKey]heldRow
+	// bytes is the sum of the readings' own, and grown the part of that which changes have added.
+	bytes, grown int
+}
+
+// reading is what one commit writes, and the notes that it removes.
+type reading struct {
+	high         side.Position
+	taken        []side.Notes
+	writes       []side.Change
+	bytes, grown int
+}
+
+type heldKey struct{ table, key string }
+
+type heldRow struct {
+	in *reading
+	at int
+}
+
+func keyOf(c *side.Change) heldKey { return heldKey{c.Table.Name, string(c.Key)} }
+
+// add copies the rows, which may share their memory with others that were read.
+func (h *heldRows) add(writes []side.Change, taken []side.Notes, high side.Position) {
+	if h.rows == nil {
+		h.rows = map[heldKey]heldRow{}
+	}
+	r := &reading{high: high, taken: taken, bytes: heldBytes}
+	for _, c := range writes {
+		if key := keyOf(&c); h.rows[key].in == nil {
+			c.Key, c.Row = slices.Clone(c.Key), slices.Clone(c.Row)
+			h.rows[key] = heldRow{r, len(r.writes)}
+			r.writes, r.bytes = append(r.writes, c), r.bytes+heldBytes+c.Bytes()
+		}
+	}
+	for i, notes := range taken {
+		taken[i].Keys = nil
+		for _, key := range notes.Keys {
+			taken[i].Keys, r.bytes = append(taken[i].Keys, slices.Clone(key)), r.bytes+heldBytes+len(key)
+		}
+		for _, page := range notes.Pages {
+			r.bytes += heldBytes + len(page)
+		}
+	}
+	h.readings, h.bytes = append(h.readings, r), h.bytes+r.bytes
+}
+
+// pass takes in the changes of a batch that has committed. One that leaves nothing of the old row makes the read needless.
+func (h *heldRows) pass(changes []side.Change) {
+	for i := 0; i < len(changes) && len(h.rows) > 0; i++ {
+		c := &changes[i]
+		row, held := h.rows[keyOf(c)]
+		if !held {
+			continue
+		}
+		write := &row.in.writes[row.at]
+		before := len(write.Row)
+		if c.Kind == side.Put && c.Row.Partial() {
+			write.Row = record.Merge(write.Row, c.Row)
+		} else {
+			delete(h.rows, keyOf(c))
+			*write = side.Change{}
+		}
+		more := len(write.Row) - before
+		row.in.bytes, row.in.grown, h.bytes, h.grown = row.in.bytes+more, row.in.grown+more, h.bytes+more, h.grown+more
+	}
+}
+
+// take returns the first reading, as of a position, if that has reached its watermark.
+func (h *heldRows) take(at side.Position) *reading {
+	if len(h.readings) == 0 || at.Before(h.readings[0].high) {
+		return nil
+	}
+	r := h.readings[0]
+	h.readings, h.bytes, h.grown = slices.Delete(h.readings, 0, 1), h.bytes-r.bytes, h.grown-r.grown
+	r.writes = slices.DeleteFunc(r.writes, func(c side.Change) bool { return c.Table == nil })
+	for i := range r.writes {
+		r.writes[i].Position = at
+		delete(h.rows, keyOf(&r.writes[i]))
+	}
+	if len(h.readings) == 0 {
+		*h = heldRows{}
+	}
+	return r
+}
+
+// lastPage returns the greatest of a table's pages that are held, or "".
+func (h *heldRows) lastPage(t *record.Table) string {
+	for _, r := range slices.Backward(h.readings) {
+		for _, notes := range r.taken {
+			if notes.Table == t {
+				return slices.Max(notes.Pages)
+			}
+		}
+	}
+	return ""
+}
