@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/hook"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -157,6 +158,7 @@ func (l *lane) unlessStored(ctx context.Context, t *record.Table, rows []side.Ch
 
 // commitNotes leaves the lane's position, and the time of its next batch, as they are.
 func (l *lane) commitNotes(ctx context.Context, changes []side.Change, taken []side.Notes) error {
+	hook.At(ctx, "reread")
 	writes, unfit := l.seen.fold(changes)
 	if err := l.feed.Accuse.Rejections(ctx, unfit); err != nil {
 		return err

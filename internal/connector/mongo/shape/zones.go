@@ -7,6 +7,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/base/hook"
 	"github.com/tidemark/tidemark/internal/base/fanout"
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
@@ -117,6 +118,7 @@ func (s *Shaper) createInZone(ctx context.Context, t *record.Table, name, zone s
 			return err
 		}
 	}
+	hook.At(ctx, "making")
 	if err := s.createCollection(ctx, name, key); err != nil || zone == "" {
 		return err
 	}
