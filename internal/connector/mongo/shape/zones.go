@@ -118,7 +118,9 @@ func (s *Shaper) createInZone(ctx context.Context, t *record.Table, name, zone s
 			return err
 		}
 	}
-	hook.At(ctx, "making")
+	if _, small := s.Config.Placement.Small[t.Name]; small {
+		hook.At(ctx, "making")
+	}
 	if err := s.createCollection(ctx, name, key); err != nil || zone == "" {
 		return err
 	}
