@@ -83,7 +83,10 @@ func (l *Load) runExtras(ctx context.Context) {
 			}
 		})
 	}
-	loop(700*time.Millisecond, func(c context.Context) {
+	loop(1200*time.Millisecond, func(c context.Context) {
+		if !l.copying[0].Load() && rand.IntN(8) > 0 {
+			return
+		}
 		table, k := fmt.Sprint("bulk", rand.IntN(bulks)), rand.Int64N(12)
 		outcome := history.Refused
 		if tx, err := l.payers.app.postgres.pool.Begin(c); err == nil {
@@ -103,7 +106,7 @@ func (l *Load) runExtras(ctx context.Context) {
 		})
 	})
 	for range 3 {
-		loop(150*time.Millisecond, func(c context.Context) {
+		loop(400*time.Millisecond, func(c context.Context) {
 			var ops []client.Op
 			var changes []func(bool)
 			extra.Lock()
