@@ -112,6 +112,8 @@ func (s *siege) whileCopying(ctx context.Context) error {
 		last = time.Now()
 	}
 	fmt.Println("faults not made:", aims)
+	clear(aims)
+	s.arm()
 	return nil
 }
 
