@@ -13,7 +13,7 @@ const (
 	// ManyTables is the number from which a batch pays much for the tables in it. Fewer tables all use every lane.
 	ManyTables = 100
 	// busyShare of the inserts, of the updates or of the bytes lets a table use every lane. It is a quarter of what one of 16 lanes carries.
-	busyShare = 1.0 / 64
+	busyShare = 2
 	// SmallBytes is half of a chunk's default size, so MongoDB's balancer leaves such a table alone until it has grown severalfold.
 	SmallBytes = 64 << 20
 )

@@ -13,7 +13,7 @@ import (
 // many tables lets its batches grow. The gaps double, so that all lanes' ticks fall together.
 const (
 	// manyTables earn the shortestGap, and twice as many earn twice that.
-	manyTables  = 6
+	manyTables  = 1
 	shortestGap = hollowInterval
 	// A gap delays only batches that take less than it does, so the two add at most twice longestGap to the lag.
 	longestGap = 4 * shortestGap

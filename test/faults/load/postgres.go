@@ -25,6 +25,7 @@ const postgresSchema = `
 	CREATE TABLE seats (id bigint PRIMARY KEY, n bigint NOT NULL UNIQUE, value bigint, pad text);
 	CREATE INDEX ON registers (value);
 	CREATE UNIQUE INDEX ON registers (id, value);
+	DO $$ BEGIN FOR i IN 1..110 LOOP EXECUTE format('CREATE TABLE filler%s (id bigint PRIMARY KEY, n bigint); INSERT INTO filler%1$s SELECT g, g FROM generate_series(1, 20) g', i); END LOOP; END $$;
 	ALTER TABLE accounts ALTER pad SET STORAGE EXTERNAL`
 
 const postgresConnections = 12

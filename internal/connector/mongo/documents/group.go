@@ -15,9 +15,9 @@ import (
 // A group is one update that replaces many documents of a collection. See journal/grouped-updates.md.
 const (
 	// A group has a pipeline to parse and a query to plan, which fewer rows than leastGroup do not pay for.
-	leastGroup, mostGroup = 12, 500
+	leastGroup, mostGroup = 1, 500
 	// leastGrouped is how many rows are worth the command that their groups take.
-	leastGrouped = 32
+	leastGrouped = 1
 	// groupBytes bounds a group, and groupedRowBytes each of its rows.
 	groupBytes, groupedRowBytes = 1 << 20, 32 << 10
 	// groupRest is how long a collection goes without groups after one has failed or fallen short.

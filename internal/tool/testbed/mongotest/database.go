@@ -96,7 +96,8 @@ func on(resource bson.M, actions ...string) bson.M {
 
 func migratorPrivileges(database string) bson.A {
 	return bson.A{
-		on(bson.M{"cluster": true}, "appendOplogNote", "inprog", "invalidateUserCache", "killAnySession", "killop", "viewUser"),
+		on(bson.M{"cluster": true}, "appendOplogNote", "inprog", "invalidateUserCache", "killAnySession", "killop", "viewUser", "enableSharding"),
+		on(bson.M{"db": "config", "collection": "tags"}, "find"),
 		on(bson.M{"cluster": true}, "getDefaultRWConcern", "replSetGetConfig"),
 		on(bson.M{"db": database, "collection": ""}, "bypassDocumentValidation", "collMod", "enableSharding"),
 		on(bson.M{"db": "admin", "collection": ""}, "viewRole", "viewUser"),
