@@ -18,7 +18,7 @@ type activity struct {
 }
 
 // heavyChanges a second give MongoDB better uses for the core or two that a constant watch on its log takes.
-const heavyChanges = 2000
+const heavyChanges = 1
 
 // changeRate counts what replay has applied since some time, and knows whether the second before was heavy.
 type changeRate struct {
