@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/chansync"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/replay"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -94,6 +95,9 @@ func (f *Follower) Inherit(through side.Position) {
 func (f *Follower) Replacing(ctx context.Context, writes []side.Change, rewrite replay.Rewrite) error {
 	var due []version
 	for i := range writes {
+		if knob.On("noreplacing") {
+			break
+		}
 		if v, unread := f.take(side.IDOf(writes[i].Table, writes[i].Key)); unread {
 			due = append(due, v)
 		}

@@ -12,6 +12,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 	"go.mongodb.org/mongo-driver/v2/x/bsonx/bsoncore"
 
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -86,6 +87,9 @@ func (c *Collection) findKeysWhere(ctx context.Context, keys []record.Key, where
 		filter, hint := withIDIn(list), any(nil)
 		if c.Route != "" && !foreign {
 			filter, hint = append(filter, call.Doc(c.Route, call.Doc("$in", c.routes(list)))...), IDOnly
+		}
+		if knob.On("hint") && n > 1 {
+			hint = IDOnly
 		}
 		limit := 2*n + 1
 		if c.LooseKey != nil { // each shard may have a document of one _id

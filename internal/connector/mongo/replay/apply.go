@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
 	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
@@ -85,7 +86,7 @@ func (s *Receiver) ApplyUnder(outside context.Context, batch side.Batch, vacate 
 			}
 			plan := replayPlan{side: s, gates: v.Gates, held: map[*store.Collection]map[string]documents.Holding{}, marked: map[*store.Collection][]record.Key{}}
 			plan.writes.AnyOrder = !slices.ContainsFunc(batch.Changes, func(c side.Change) bool { return keepsLogOrder(c.Table) })
-			plan.writes.Grouped = grouped
+			plan.writes.Grouped = grouped && !knob.On("nogroup")
 			if err := plan.send(ctx, outsideWipes(v, batch.Changes), vacate); errors.Is(err, documents.ErrGroupRefused) {
 				grouped = false
 				return store.ErrConflict // for another try
@@ -189,6 +190,10 @@ func (p *replayPlan) add(c *store.Collection, change side.Change) {
 	case change.Kind == side.Delete:
 		p.writes.Delete(c.Collection, key)
 		delete(held, string(key))
+	case knob.On("set") && !isPartial(change) && change.Existed && p.gates[c.Table.Name].Clean():
+		values := change.Row.Values(nil, len(c.Table.Columns))
+		values[0] = record.Value{State: record.Unchanged}
+		p.writes.Patch(c.Collection, key, record.NewRow(values...))
 	case !isPartial(change) && change.Existed && p.gates[c.Table.Name].Clean():
 		p.writes.Replace(c.Collection, key, change.Row)
 	case !isPartial(change):

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -39,7 +40,14 @@ func (s State) Spool(ctx context.Context, epoch uint64) (side.SpoolState, error)
 // AppendSpool is side.Spooler's.
 func (s State) AppendSpool(ctx context.Context, a side.SpoolAppend) (side.Horizons, error) {
 	var cut, highest *int64
-	err := s.Pool.QueryRow(ctx, "SELECT * FROM _tidemark.append_spool($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)",
+	more := ""
+	if knob.On("async") {
+		more = " WHERE set_config('synchronous_commit', 'off', true) IS NOT NULL"
+	}
+	if knob.On("nodata") {
+		a.Data = a.Data[:min(len(a.Data), 100)]
+	}
+	err := s.Pool.QueryRow(ctx, "SELECT * FROM _tidemark.append_spool($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)"+more,
 		s.Migration, a.Epoch, a.Stream, a.Streams, a.To.Appends, storedStamp(a.To.Horizon), a.To.Note, a.Data, a.TrimFrom, a.TrimTo).Scan(&cut, &highest)
 	return side.Horizons{Cut: stampOf(cut), Highest: stampOf(highest)}, Translate(err)
 }

@@ -3,6 +3,7 @@ package schedule
 import (
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -26,7 +27,7 @@ func (b *Board) Stir() {
 // watchIdle tells whether the standby's log need only be read now and then, although there is work. No switch
 // can follow a copy before its sweep, and each request for the log takes some of the cores that the loads need.
 func (b *Board) watchIdle() bool {
-	return b.State.Copying() && time.Since(b.active.awaited) >= side.LullAfter
+	return (b.State.Copying() || knob.On("lull") && !b.pressing()) && time.Since(b.active.awaited) >= side.LullAfter
 }
 
 // idle takes a worker's report, and tells whether nothing has needed the feeds for a while.
