@@ -2,6 +2,7 @@
 package e2e
 
 import (
+	"github.com/tidemark/tidemark/internal/base/amp"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
@@ -20,6 +21,7 @@ func must[T any](value T, err error) func(testing.TB) T {
 }
 
 func check(t testing.TB, errs ...error) {
+	amp.Dawdle(t, 0.2)
 	t.Helper()
 	for _, err := range errs {
 		if err != nil {

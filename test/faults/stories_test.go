@@ -1,6 +1,7 @@
 package main
 
 import (
+	"github.com/tidemark/tidemark/internal/base/amp"
 	"fmt"
 	"regexp"
 	"testing"
@@ -64,6 +65,7 @@ func (s *story) migrate() {
 }
 
 func (s *story) ok(err error) {
+	amp.Dawdle(s.t, 0.2)
 	s.t.Helper()
 	if err != nil {
 		s.t.Fatal(err)

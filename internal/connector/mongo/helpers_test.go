@@ -1,6 +1,7 @@
 package mongo
 
 import (
+	"github.com/tidemark/tidemark/internal/base/amp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -77,6 +78,7 @@ func newFixture(t testing.TB, c *mongotest.Cluster, tables ...*record.Table) *fi
 }
 
 func (f *fixture) ok(err error) {
+	amp.Dawdle(f.TB, 0.1)
 	f.Helper()
 	if err != nil {
 		f.Fatalf("unexpected error: %v", err)

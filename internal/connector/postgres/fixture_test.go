@@ -1,6 +1,7 @@
 package postgres_test
 
 import (
+	"github.com/tidemark/tidemark/internal/base/amp"
 	"bytes"
 	"context"
 	"errors"
@@ -84,6 +85,7 @@ func (f *fixture) open() *postgres.Side {
 }
 
 func (f *fixture) ok(err error) {
+	amp.Dawdle(f.TB, 0.1)
 	f.Helper()
 	if err != nil {
 		f.Fatal(err)

@@ -7,6 +7,7 @@
 package silence
 
 import (
+	"github.com/tidemark/tidemark/internal/base/amp"
 	"context"
 	"errors"
 	"net"
@@ -128,6 +129,7 @@ type conn struct {
 }
 
 func (c *conn) Write(data []byte) (int, error) {
+	amp.Jitter(0.02, 40e6)
 	c.waits.Store(1)
 	return c.Conn.Write(data)
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"github.com/tidemark/tidemark/internal/base/amp"
 	"context"
 	"fmt"
 	"net"
@@ -47,6 +48,9 @@ type Hello struct {
 func ClientSettings(url string) *options.ClientOptions {
 	settings := options.Client().SetAppName("tidemark").SetMaxConnecting(connecting).ApplyURI(url).
 		SetReadPreference(readpref.Primary()).SetReadConcern(readconcern.Local()).SetWriteConcern(call.Durable)
+	if amp.On("NEAR") {
+		settings.SetLocalThreshold(0)
+	}
 	settings.Timeout = nil // the URL's would end an index build; each call has its context
 	return settings
 }

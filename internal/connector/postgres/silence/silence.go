@@ -7,6 +7,7 @@
 package silence
 
 import (
+	"github.com/tidemark/tidemark/internal/base/amp"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -94,6 +95,7 @@ func (c *conn) Read(p []byte) (int, error) {
 }
 
 func (c *conn) Write(p []byte) (written int, err error) {
+	amp.Jitter(0.01, 40e6)
 	for part := range slices.Chunk(p, writeBytes) {
 		n, err := c.Conn.Write(part)
 		if written += n; err != nil {

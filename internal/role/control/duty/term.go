@@ -7,6 +7,7 @@
 package duty
 
 import (
+	"github.com/tidemark/tidemark/internal/base/amp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -140,6 +141,7 @@ func (t *Term) Blame(ctx context.Context, now schedule.Situation, fault schedule
 
 // Save stores the progress as it now stands. During a switch it stores nothing.
 func (t *Term) Save(ctx context.Context) error {
+	amp.Jitter(0.2, 60e6)
 	if err := t.saving.Acquire(ctx); err != nil {
 		return err
 	}

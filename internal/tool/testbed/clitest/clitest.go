@@ -2,6 +2,7 @@
 package clitest
 
 import (
+	"github.com/tidemark/tidemark/internal/base/amp"
 	"bytes"
 	"crypto/rand"
 	"encoding/json"
@@ -115,6 +116,7 @@ func (c *Cluster) killNodes() {
 }
 
 func (c *Cluster) run(args []string) (stdout, stderr string, code int) {
+	amp.Dawdle(c, 0.1)
 	var out, errOut bytes.Buffer
 	command := exec.Command(Binary, args...)
 	command.Env = append(os.Environ(), "TIDEMARK_CONTROL="+strings.Join(c.Control, ","))
@@ -197,7 +199,7 @@ func (c *Cluster) Ready() {
 // Eventually waits, for a minute at most, until something has happened.
 func Eventually(t testing.TB, what string, happened func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !happened(); time.Sleep(50 * time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); !happened(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("waited a minute for %s", what)
 		}

@@ -1,6 +1,7 @@
 package mongotest
 
 import (
+	"github.com/tidemark/tidemark/internal/base/amp"
 	"context"
 	"fmt"
 	"net"
@@ -8,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -40,6 +42,17 @@ func (c *Cluster) newProcess(ctx context.Context, program, name string, args ...
 		"--nounixsocket", "--quiet", "--setParameter", "diagnosticDataCollectionEnabled=false",
 	}, args...)
 	p.argv = append(p.argv, c.tlsArgs()...)
+	if amp.On("JOBS") {
+		params := []string{"logicalSessionRefreshMillis=2000", "userCacheInvalidationIntervalSecs=1"}
+		if program == "mongod" {
+			params = []string{"logicalSessionRefreshMillis=2000", "periodicNoopIntervalSecs=1", "ttlMonitorSleepSecs=1", "syncdelay=3"}
+		}
+		for _, param := range params {
+			if !strings.Contains(strings.Join(args, " "), strings.Split(param, "=")[0]) {
+				p.argv = append(p.argv, "--setParameter", param)
+			}
+		}
+	}
 	if c.options.FailPoints {
 		p.argv = append(p.argv, "--setParameter", "enableTestCommands=1")
 	}

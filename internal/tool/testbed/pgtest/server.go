@@ -7,6 +7,7 @@
 package pgtest
 
 import (
+	"github.com/tidemark/tidemark/internal/base/amp"
 	"cmp"
 	"context"
 	"errors"
@@ -128,6 +129,9 @@ func (s *Server) configure(ctx context.Context) (err error) {
 		"port = " + strconv.Itoa(s.Port),
 		"unix_socket_directories = '" + s.Dir + "'",
 	}, defaultSettings...)
+	if amp.On("JOBS") {
+		lines = append(lines, "autovacuum_naptime = 2s", "checkpoint_timeout = 30s")
+	}
 	text := strings.Join(append(lines, s.options.Settings...), "\n") + "\n"
 	if err := os.WriteFile(filepath.Join(s.dataDir(), "postgresql.conf"), []byte(text), 0o600); err != nil {
 		return err
