@@ -127,6 +127,8 @@ func (t *Term) Stops(state *plan.State) []string {
 
 // Decide applies an event, provided that the situation's migration is still running.
 func (t *Term) Decide(ctx context.Context, now schedule.Situation, event migration.Event) error {
+	amp.Jitter(0.3, 60e6)
+	defer amp.Jitter(0.3, 60e6)
 	_, err := t.Apply(ctx, migration.During{Migration: now.State.Migration, Event: event})
 	if err == nil {
 		_, err = t.Situation(ctx)
@@ -141,7 +143,7 @@ func (t *Term) Blame(ctx context.Context, now schedule.Situation, fault schedule
 
 // Save stores the progress as it now stands. During a switch it stores nothing.
 func (t *Term) Save(ctx context.Context) error {
-	amp.Jitter(0.2, 60e6)
+
 	if err := t.saving.Acquire(ctx); err != nil {
 		return err
 	}
