@@ -71,6 +71,7 @@ type Cluster struct {
 	options   Options
 	cores     budget.Cores
 	dir       string
+	stopping  bool
 	password  string
 	processes []*Process
 	databases atomic.Int64
@@ -97,6 +98,7 @@ func newCluster(o Options) (*Cluster, error) {
 
 // Stop ends every process and removes the data.
 func (c *Cluster) Stop() {
+	c.stopping = true
 	if c.Admin != nil {
 		ended, cancel := context.WithCancel(context.Background())
 		cancel()

@@ -1,9 +1,9 @@
 package mongotest
 
 import (
-	"github.com/tidemark/tidemark/internal/base/amp"
 	"context"
 	"fmt"
+	"github.com/tidemark/tidemark/internal/base/amp"
 	"net"
 	"os"
 	"os/exec"
@@ -100,11 +100,17 @@ func (p *Process) Kill() {
 	if p.command != nil {
 		_ = p.command.Process.Kill() // it may have exited already
 		<-p.exited
+		if p.cluster.Admin != nil && !p.cluster.stopping {
+			amp.Jitter(0.6, 400e6)
+		}
 	}
 }
 
 // Pause freezes the process. Its connections stay open, and it answers nothing.
-func (p *Process) Pause() error { return p.command.Process.Signal(syscall.SIGSTOP) }
+func (p *Process) Pause() error {
+	defer amp.Jitter(0.4, 400e6)
+	return p.command.Process.Signal(syscall.SIGSTOP)
+}
 
 // Resume wakes a paused process.
 func (p *Process) Resume() error { return p.command.Process.Signal(syscall.SIGCONT) }
