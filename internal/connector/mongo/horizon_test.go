@@ -65,7 +65,7 @@ func TestNoHorizonComesBetweenTheShardsOfATransaction(t *testing.T) {
 		l.readUntil(func() bool {
 			return side.Stamp(l.Through.Commit).Time().Sub(live.Changes[0].Order.Time()) > time.Second
 		})
-		f.require(l.Horizon < live.Changes[0].Order, "a horizon covers a transaction that one shard has yet to log")
+		f.require(l.Horizon < live.Changes[0].Order, "a horizon covers a transaction that one shard has yet to log: live %t, %d changes (early %d), horizon %x order %x through %x start %x", l == live, len(l.Changes), early, l.Horizon, live.Changes[0].Order, l.Through.Commit, start.Commit)
 	}
 
 	late.Kill() // Its successor finds the transaction prepared.

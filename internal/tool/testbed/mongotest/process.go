@@ -43,9 +43,9 @@ func (c *Cluster) newProcess(ctx context.Context, program, name string, args ...
 	}, args...)
 	p.argv = append(p.argv, c.tlsArgs()...)
 	if amp.On("JOBS") {
-		params := []string{"logicalSessionRefreshMillis=2000", "userCacheInvalidationIntervalSecs=1"}
+		params := []string{"userCacheInvalidationIntervalSecs=1"}
 		if program == "mongod" {
-			params = []string{"logicalSessionRefreshMillis=2000", "periodicNoopIntervalSecs=1", "ttlMonitorSleepSecs=1", "syncdelay=3"}
+			params = []string{"periodicNoopIntervalSecs=1", "ttlMonitorSleepSecs=1", "syncdelay=3"}
 		}
 		for _, param := range params {
 			if !strings.Contains(strings.Join(args, " "), strings.Split(param, "=")[0]) {
