@@ -8,6 +8,7 @@
 package mongotest
 
 import (
+	"github.com/tidemark/tidemark/internal/base/amp"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -157,6 +158,16 @@ func (c *Cluster) start(ctx context.Context) error {
 	for _, set := range c.Sets[:c.options.Shards] {
 		if err := c.join(ctx, set); err != nil {
 			return err
+		}
+	}
+	if c.options.Shards > 1 && amp.On("JOBS") {
+		if p, err := c.Sets[0].Primary(ctx); err == nil {
+			junk := make([]byte, 2<<20)
+			rand.Read(junk)
+			if _, err := p.Run(ctx, bson.D{{Key: "bulkWrite", Value: 1}, {Key: "nsInfo", Value: bson.A{bson.M{"ns": "local.junk"}}}, {Key: "ops", Value: bson.A{bson.D{{Key: "insert", Value: 0}, {Key: "document", Value: bson.M{"x": junk}}}}}}); err != nil {
+				return err
+			}
+			p.Run(ctx, bson.D{{Key: "fsync", Value: 1}})
 		}
 	}
 	return nil
