@@ -79,6 +79,7 @@ func (b *budget) step(t tickOfWork) {
 	b.used.add(t.bytes, t.elapsed)
 	b.fastest = max(b.fastest, float64(b.used))
 	t.Used = float64(t.bytes) / t.elapsed.Seconds() / b.perShare(t.nodes)
+	b.trace(t)
 	if t.outside {
 		b.controller, b.fastest = b.controller.Afresh(), 0
 	}
