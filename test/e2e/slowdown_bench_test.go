@@ -31,7 +31,7 @@ func BenchmarkLonePostgres(b *testing.B) {
 	}
 	pin("0-3")
 	// A vacuum or a checkpoint would fall on one stretch, and decide its p99.
-	pg := pgtest.New(b, "fsync = on", "autovacuum = off", "checkpoint_timeout = 1h", "shared_buffers = 2GB", "max_wal_size = 16GB", "max_connections = 300")
+	pg := pgtest.New(b, "fsync = on", "shared_preload_libraries = pg_stat_statements", "autovacuum = off", "checkpoint_timeout = 1h", "shared_buffers = 2GB", "max_wal_size = 16GB", "max_connections = 300")
 	source := pg.URL(pgtest.Migrator)
 	memory := must(os.MkdirTemp("/dev/shm", "tidemark"))(b)
 	b.Cleanup(func() { _ = os.RemoveAll(memory) })
@@ -44,7 +44,13 @@ func BenchmarkLonePostgres(b *testing.B) {
 	cluster := clitest.Up(b, "--source-nodes", "0", "--target-shards", "0", "--workers", "4")
 	must(pg.Command(b.Context(), "pgbench", "-i", "-q", "-s", strconv.Itoa(*pgbenchScale), pg.URL(pgtest.App)).Output())(b)
 	pg.MustExec(b, pgtest.App, "ALTER TABLE pgbench_history ADD id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY")
+	pg.MustExec(b, pgtest.App, "ALTER TABLE pgbench_accounts ALTER filler TYPE char(290)")
+	pg.MustExec(b, pgtest.App, "VACUUM (FREEZE, ANALYZE) pgbench_accounts")
 	pg.MustExec(b, pgtest.Admin, "CHECKPOINT")
+	defer func() {
+		out, _ := pg.Command(b.Context(), "psql", "-qAt", "-c", "CREATE EXTENSION pg_stat_statements", "-c", `SELECT 'SQL', calls, total_exec_time::int, max_exec_time::int, left(regexp_replace(query, '\s+', ' ', 'g'), 42) FROM pg_stat_statements WHERE userid = '`+pgtest.Migrator+`'::regrole ORDER BY total_exec_time DESC LIMIT 5`, pg.URL(pgtest.Admin)).CombinedOutput()
+		fmt.Println(string(out))
+	}()
 
 	pin("6-9")
 	logs := filepath.Join(memory, "pgbench")
