@@ -35,9 +35,10 @@ func BenchmarkLonePostgres(b *testing.B) {
 	source := pg.URL(pgtest.Migrator)
 	memory := must(os.MkdirTemp("/dev/shm", "tidemark"))(b)
 	b.Cleanup(func() { _ = os.RemoveAll(memory) })
+	check(b, os.Chmod(memory, 0o755)) // A standby runs as another user.
 	b.Setenv("TMPDIR", memory)
 	if pin("10-13"); *withStandby {
-		source += "&tidemark_standbys=" + must(url.Parse(pg.NewStandby(b, "standby").URL(pgtest.Migrator)))(b).Host
+		source += "&tidemark_standbys=" + must(url.Parse(pg.NewStandby(b, "standby", "max_connections = 300", "shared_buffers = 2GB").URL(pgtest.Migrator)))(b).Host
 	}
 	pin("14-31")
 	target := mongotest.New(b, mongotest.Options{Shards: 2, Members: 3, CacheGiB: 4}).Database(b)
