@@ -64,6 +64,32 @@ So the limit is 24 s for 900 collections, and about 35 s with the start, the las
 We took that for longer waits at each durable step, and now make 48 at once, across batches. In one pair of runs over 400 tables on a busy machine, the copy went from 38 to 29 s.
 Of the 9 s in `start`, 5 are PostgreSQL's tables, which are enlisted one at a time.
 
+## Against v0.6.0
+
+The same command with `--limit 160s`, on a VM of 32 cores that ran nothing else, with default settings. The two builds took turns, three times each. The time to a cutover leaves out the 8 s in which the benchmark probes the lag.
+
+| | v0.6.0 | 8f057136 |
+|---|---|---|
+| **Seconds from `start` to a cutover** | Not ready after 179, 187, 187 | **93, 80, 72** |
+| `start`, s | 70, 38, 36 | 9.5, 10, 10 |
+| The copy, s | 101, 101, 60 | 68, 57, 52 |
+| From there until ready, s | Over 8, 48, 92 | 12, 9.0, 6.5 |
+| Reads' p99 in the control, ms | 2.9, 2.1, 1.8 | 2.1, 2.1, 1.4 |
+| Reads' p99 in the copy | 6.5, 7.0, 2.8 | 5.3, 4.1, 3.4 |
+| Updates' p99 in the control | 6.0, 3.9, 3.9 | 4.9, 4.3, 3.2 |
+| Updates' p99 in the copy | 79, 99, 69 | 77, 67, 58 |
+| MongoDB's CPU for a write before the cutover, µs | | 320, 412, 358 |
+| Lag p99 then, s | | 0.53 each time |
+| Lag p99 on the way back, s | | 0.75, 1.4, 0.91 |
+| The cutover's pause, s | | 0.40, 0.38, 0.46 |
+| The rollback's pause, s | | 1.3, 0.90, 0.89 |
+| The largest process, MiB | | 493, 491, 491 |
+| Every value | Not compared | Equal each time |
+| Seconds that the cores waited for the host's | 725, 669, 2 | 206, 34, 17 |
+
+The job now ends, but misses its 60 s, and production's p99 is far from its 10%. Making 48 collections at once shows no gain here: the single run above took 68 s without it.
+Updates' p99 stays at 59 ms or more after the copy and the sweep, so bulk work alone does not explain it. All the servers share this machine's cores and disk, and we have not found the cause.
+
 ## What it costs, and what went wrong
 
 - Each early sweep starts the lanes again. On eight shards with a standby, that gave 3 to 4 s of lag each time. Lanes that took up new orders without reopening the log would end that.
