@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"os/exec"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/budget"
@@ -21,7 +22,11 @@ func TestEveryFigureRunsAtATinySize(t *testing.T) {
 	for name := range figures {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			budget.Admit(t, 1)
+			if strings.HasPrefix(name, "peak") {
+				budget.Admit(t, 3) // Its load never rests, so on shared cores replay may never catch up.
+			} else {
+				budget.Admit(t, 1)
+			}
 			tables := 10
 			if figures[name].data.smallRows > 0 {
 				tables += largeTables
