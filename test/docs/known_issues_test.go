@@ -41,17 +41,45 @@ func TestEveryExpectedFailureHasItsRowAndEveryRowItsTest(t *testing.T) {
 	}
 }
 
-func TestReadmeHasALineForEveryKnownIssue(t *testing.T) {
-	page, readme := read(t, root, "docs", "known-issues.md"), read(t, root, "README.md")
-	for row := range strings.Lines(page) {
-		tests := testName.FindAllStringSubmatch(row, -1)
-		if tests != nil && !slices.ContainsFunc(tests, func(test []string) bool { return strings.Contains(readme, "<!-- "+test[1]+" -->") }) {
-			t.Errorf("no line of the README is marked with %s", tests[0][1])
+// section returns what stands between a page's line that equals start and the next line that begins with end.
+func section(t *testing.T, page, start, end string) string {
+	t.Helper()
+	_, rest, found := strings.Cut(page, "\n"+start+"\n")
+	if !found {
+		t.Fatalf("no line reads %q", start)
+	}
+	text, _, _ := strings.Cut(rest, "\n"+end)
+	return text
+}
+
+var (
+	readmeLine = regexp.MustCompile(`(?m)^- .*?(?:<!--(Test\w+)-->)?$`)
+	issueRow   = regexp.MustCompile("(?m)^\\|.*\\| (?:None|`(Test\\w+)`.*) \\|$")
+)
+
+// testsOf returns the test of each match, which is empty for an issue that has none.
+func testsOf(pattern *regexp.Regexp, text string) (tests []string) {
+	for _, match := range pattern.FindAllStringSubmatch(text, -1) {
+		tests = append(tests, match[1])
+	}
+	slices.Sort(tests)
+	return tests
+}
+
+func TestReadmeHasALineForEveryLossWrongAnswerAndLeak(t *testing.T) {
+	page, readme := read(t, root, "docs", "known-issues.md"), section(t, read(t, root, "README.md"), "## Known issues", "## ")
+	for heading, title := range map[string]string{"## A lost write": "**Lost writes**", "## A wrong answer": "**Wrong answers**", "## A leak": "**Leaks**"} {
+		if !strings.Contains(page, heading) && !strings.Contains(readme, title) {
+			continue
+		}
+		rows, lines := testsOf(issueRow, section(t, page, heading, "## ")), testsOf(readmeLine, section(t, readme, title, "**"))
+		if len(rows) == 0 || !slices.Equal(rows, lines) {
+			t.Errorf("%q has rows for %q, and the README's %s has lines for %q", heading, rows, title, lines)
 		}
 	}
-	for _, mark := range regexp.MustCompile(`<!-- (Test\w+) -->`).FindAllStringSubmatch(readme, -1) {
-		if !strings.Contains(page, "`"+mark[1]+"`") {
-			t.Errorf("the README has a line for %s, which is no known issue", mark[1])
+	for _, title := range heading.FindAllStringSubmatch(page, -1) {
+		if !slices.Contains([]string{"Known issues", "A lost write", "A wrong answer", "A leak", "A stall"}, title[1]) {
+			t.Errorf("the known issues have the section %q, which is not compared with the README", title[1])
 		}
 	}
 }
