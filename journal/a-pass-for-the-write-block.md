@@ -68,3 +68,16 @@ Two are expected to fail: `TestHolderOfAPassCannotDeleteUnderANewRole` and `Test
 
 **Later: a rollback that nothing could free.** With a router down, a new writer without a pass refused the rollback, and `waive` failed, since every revision had the routers read the users again. On shards the pass needs a waiver too.
 A revision that only accepts a risk now changes neither side. Letting `--without-router` pass that refusal was turned down: it would stop the neighbor's writes, or drop the block, unasked. `TestRollbackGetsPastADeadRouterAndANewWriterWithoutAPass` has the case.
+
+## The two gaps that stay
+
+A second reader (a model) tried these by hand, on a replica set of 8.3.7.
+
+| Gap | Tried | Outcome |
+|---|---|---|
+| A pass's holder is granted a role | A pass for the earlier wave's collections alone | `createRole` takes the action on a collection, and the block ignores it: the holder's insert there got error 371 |
+| | Hearing of the grant from a change stream on `admin.system.users` | MongoDB opens none on `admin`. It would only shorten the gap, since the grant holds as it commits |
+| An upgraded wave has no block | Putting the pass in a stand-in, which Tidemark may change | A role outside `admin` can neither hold a privilege on the cluster nor inherit a role of `admin` (error 49) |
+| | Granting the pass with the rights that Tidemark has | Refused (error 13). It needs `grantRole` on `admin` |
+
+A validator stops no delete, and setting the block without the passes stops a live wave's payments. We know of no other way.

@@ -44,6 +44,18 @@ The copy keeps its name. The trade leaves the name free for a moment, and the bl
 Today a missed user's write that would change a row is always refused. With the trade it is acknowledged and lost in half of the trades or more, with no record.
 The seconds after a rollback, when a driver that follows the route sends its late writes, would stay as they are, and the first trade would follow soon after.
 
-It would pay for a user who is missed for good, as one with a certificate's roles is. A server with `allowRolesFromX509Certificates` off has no such user, so `check` could ask for that setting instead. That was not tried.
+It would pay for a user who is missed for good, as one with a certificate's roles is.
+
+## Refusing a cluster that has such a user
+
+A second reader (a model) tried these by hand, on a replica set of 8.3.7 with TLS. A login with `readWrite` in its certificate read behind the block, and its delete of an absent row was acknowledged. `usersInfo` did not know it.
+
+| Evidence for `check` | Outcome |
+|---|---|
+| `allowRolesFromX509Certificates` is off | It is on by default, cannot be changed while the server runs, and Tidemark's user may not read it. Every cluster with TLS would need a restart, whether or not it has such a user |
+| The connections in `$currentOp` | An idle one does not name its user, so this sees a login only in the middle of a command |
+| The sessions in `$listLocalSessions` | It names the login, but needs a new privilege and does not show its rights. It would refuse every administrator who logs in by LDAP or OIDC, and miss a job whose session has ended |
+
+None was built. Each would leave the new user, the shard's own user and the router with old rights as they are.
 
 **Tests,** expected to fail: `TestNewUserCannotUseAClosedCopyBehindTheWriteBlock`, `TestUserWhomTheFenceCannotSeeCannotReadAClosedCopy`.
