@@ -4,7 +4,7 @@
 Plain inserts cost less, but only while replay stays away: one taken key in a thousand cost a prototype a third of its rate.
 
 So a large table is now *staged*. It is loaded by plain inserts into a collection of its own, while its lanes only *note* the keys that change. It *lands* by a rename, which shuts out late loaders, and the noted keys are then read again.
-`internal/core/snapshot/loadmodel` is the model. The names in brackets are its 21 rules, and it fails without each of them.
+`internal/core/snapshot/loadmodel` is the model. The names in brackets are its 25 rules, and it fails without each of them.
 
 ## The steps
 
@@ -13,7 +13,7 @@ All of it happens within the steps of the table's gate, so the leader, the tasks
 | Gate | For a staged table |
 |---|---|
 | Wiped | Drop the staging collections of all older generations, and their notes [`dropOlderFirst`] |
-| Open | Make the staging collection, store both UUIDs, and pass a barrier, after which every lane notes [`noteBeforeScan`] |
+| Open | First make the staging collection, and store both UUIDs. After the gate's barrier every lane notes [`noteBeforeScan`] |
 | Closed | Land it. Wait until no note is left [`readNotedKeys`] |
 | Clean | Build the indexes, as ever |
 
@@ -27,7 +27,7 @@ A taken `_id` counts as stored, but only with a majority [`duplicateNeedsMajorit
 **The re-read** is done by the lane between two batches, with the code that reads embedded rows. The lane holds the rows until it has passed the read's high watermark [`holdRereads`].
 Meanwhile a partial change is merged into its row [`mergeByColumn`], and any other makes the row needless [`dropReplacedRows`], so a hot key settles in one wait.
 It then writes each row whole or deletes it [`deleteAbsentKeys`], unless another owner has moved the cursor [`compareCursor`]. The same transaction removes the pages, so what is held may be forgotten at any time.
-A row that the target has already, because it was loaded after its change, is neither held nor written. A read that fails or takes 2 s is put off, so a locked table does not stop the lane's others.
+A row that the target has already, because it was loaded after its change, is not written. A read that fails or takes 2 s is put off, so a locked table does not stop the lane's others.
 
 ## A row that went back
 
@@ -42,6 +42,35 @@ But P1 promises each key's order. A drill under lag saw a counter go from 48 wri
 | **Hold several reads, and merge** | Chosen. A lane reads on until it holds four batches' bytes, which is about 32 MiB for a feed of up to 16 lanes |
 
 If changes make the held rows grow by as much again, the lane forgets them and reads them anew. The times below were taken before the hold, and its cost has not been measured.
+
+## Rows that the source never had
+
+Between the landing and a key's re-read, a partial change was written onto the loaded row. If a noted change had replaced the long value, the result was no version of the row at all.
+The model now also checks after every step that a visible row is one of the source's. Replay passes over a partial change while its key has a note [`skipNotedPatches`], so the row stays an older true one until it is read again.
+
+| How to know that a key has a note | Verdict |
+|---|---|
+| Do not ask: note every partial change while any note is left | Reading a row of 15 KB costs far more than its patch, so under steady patches the notes need never run out |
+| The lane keeps its noted keys in memory | Unbounded. A filter of fixed size fills up, and is then the way above |
+| Delete or mark the row in the staging collection, when a change has a long value | That is replay meeting the loads again, and no size tells which values the log will later leave out |
+| Read again before the rename, under a second temporary name | Every reader of the standby would have to follow the name |
+| **An index on the keys in the pages** | Chosen. It has no state outside the batch's transaction, and is asked only for partial changes of a table that still has its record |
+
+A passed-over change must not be lost. A lane used to forget a held key whose read was needless: the target had the row already, a whole change had come, or an earlier reading had the key.
+It now keeps the key's place, gathers the partial changes there, and writes them as it removes the note [`gatherSkippedPatches`].
+
+The model then found a case that we had not thought of. Between the rename and its barrier a lane may act on either stage, in any order. It could leave a stub and note a later change, and the load of an early landing then completed the stub with a newer long value.
+A load now leaves the stub of a noted key to the re-read [`leaveNotedStubs`].
+
+An early landing also took rows away: those that replay had written between the wipe and the first note. Replay now passes over a table that may be staged for as long as its gate is at *Wiped*, and the record is stored before the gate opens [`writeNothingBeforeNotes`]. That saves a barrier too.
+Keeping the table on the list of those being wiped would have been simpler, but a leader of an earlier release would never have taken it off.
+
+A copy that an earlier release began has no index, and ends as it would have.
+
+## A live target that is restored to its copy
+
+Such a target, once taken as it is, still had its gates and records. We had expected only that replay would go on noting after a rollback. Its indexes could not be built either, and a table that was not staged would have kept a marker for each deletion.
+A side that serves has no copy under way. So the building of its indexes, or else the setting of its cursors at a rollback, removes the markers and the records, and sets the gates to *Clean*. The staging collection stays until the migration ends.
 
 ## The first design, and why this one is smaller
 
@@ -127,8 +156,6 @@ Two things went wrong, and both rested on a guess about the table's own collecti
 
 ## What is left
 
-- No column goes back, but two rows can be seen that the source did not have just then. Between the landing and a key's re-read, a partial change can lie beside an older long value, since the notes have no index to ask.
-  And an early landing takes away the rows that replay wrote between the wipe and the first note, until their chunks are loaded.
 - The gate still waits for every lane to pass its latest read, which the hold has made needless.
 - Drills killed and froze leaders, workers, routers and primaries around the inserts, the renames and the re-reads, and ended with every value equal.
 - The staging collection is closed as `_tidemark` is, by its name and the write block. An administrator's write there is not on the record of foreign writes. The sweep finds it as drift, unless a re-read has replaced it.

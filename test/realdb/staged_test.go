@@ -98,6 +98,23 @@ func TestStagedCopyIsAbortedAndThenMadeOnAReplicaSet(t *testing.T) {
 	m.prove()
 }
 
+func TestLiveTargetThatIsRestoredToItsStagedCopyIsReplayedAfterARollback(t *testing.T) {
+	m := prepare(t, setup{file: "max_rate: 50kB\n", schema: stagedTable("acct")})
+	m.startStaged("acct")
+	putBack := m.keepMongo(m.mongo.Sets[0])
+	m.unthrottle()
+	m.cutover()
+	putBack()
+	m.awaitBlocker(liveLoss)
+	m.cli.Must("recopy", "--accept-loss", "target")
+	m.rollback()
+	m.sql("INSERT INTO acct (id, old, note) SELECT g, 'later', repeat('z', 4000) FROM generate_series(2001, 2003) g")
+	m.sql("UPDATE acct SET bal = 7 WHERE id = 2001; DELETE FROM acct WHERE id = 2002")
+	m.awaitDocuments(1, "acct", bson.M{"bal": 7})
+	m.cutover()
+	m.wantDocuments(2, "acct", bson.M{})
+}
+
 func TestZoneThatRefusesAStagedTableHasAWayOn(t *testing.T) {
 	m := haltedByZone(t)
 	m.cli.Must("recopy", "acct")

@@ -150,6 +150,67 @@ func tooManyNotesLandATableEarly(t *testing.T, c *mongotest.Cluster) {
 	f.copied().wantRows(source...)
 }
 
+func landedTableShowsOnlyTrueRows(t *testing.T, c *mongotest.Cluster) {
+	f := staged(t, c, 1000)
+	source := manyAccounts(400, 0)
+	f.okay(f.side.Load(f.ctx, f.loadOf(source...)))
+	var patches []side.Change
+	for id := range int64(300) { // more pages than one look finds
+		f.replay(f.put(account(id, 1, "longer")))
+		patches = append(patches, f.put(balanceOnly(id, 2)))
+	}
+	f.ok(f.side.Land(f.ctx, f.config.Tables))
+	f.replay(append(patches, f.put(balanceOnly(300, 2)))...)
+	source[300] = account(300, 2, "note300")
+	f.wantRows(source...)
+
+	for id := range int64(300) {
+		source[id] = account(id, 2, "longer")
+	}
+	f.reread(source, 0)
+	f.replay(f.put(balanceOnly(7, 3)))
+	source[7] = account(7, 3, "longer")
+	f.wantRows(source...)
+}
+
+func landingTakesNoRowAway(t *testing.T, c *mongotest.Cluster) {
+	f := staged(t, c, 1000)
+	move := func(step side.GateStep) {
+		f.ok(f.side.MoveGates(f.ctx, 0, f.config.Tables, side.Gate{Generation: 2, Step: step}))
+	}
+	move(side.GateWiped)
+	f.replay(f.puts(manyAccounts(20, 1))...)
+	move(side.GateOpen)
+	before := len(f.scan(side.Range{}, 1<<20))
+	f.ok(f.side.Land(f.ctx, f.config.Tables))
+	after := len(f.scan(side.Range{}, 1<<20))
+	f.require(after == before && len(f.stagingNames()) == 0, "the table had %d rows, and has %d after its landing", before, after)
+}
+
+// A live target that is restored to the time of its copy, and then taken as it is, is in these states.
+func copyThatARestoreCutOffEnds(t *testing.T, c *mongotest.Cluster) {
+	for _, early := range []bool{false, true} {
+		f := staged(t, c, 1000)
+		if early {
+			f.ok(f.side.Land(f.ctx, f.config.Tables))
+			f.replay(f.delete(f.key(9)))
+		}
+		f.moveFence(side.Sealed, side.Live)
+		if early {
+			f.ok(f.side.BuildIndexes(f.ctx, f.table))
+		}
+		f.moveFence(side.Frozen, side.Closed)
+		f.ok(f.side.SetCursors(f.ctx, 0, side.Cursors{{}: {Generation: 2}}))
+		f.moveFence(side.Standby)
+		f.replay(f.puts(manyAccounts(5, 1))...)
+		f.replay(f.delete(f.key(4)))
+		f.wantRows(manyAccounts(4, 1)...)
+		documents, err := f.admin.Collection(f.table.Collection).CountDocuments(f.ctx, store.Doc())
+		f.require(err == nil && documents == 4, "4 rows lie in %d documents: %v", documents, err)
+		f.ok(f.side.Retire(f.ctx, false))
+	}
+}
+
 func stagingIsGivenUp(t *testing.T, c *mongotest.Cluster) {
 	f := staged(t, c, 1000)
 	move := func(generation uint64, steps ...side.GateStep) (err error) {

@@ -88,6 +88,9 @@ func Of(t *record.Table, codec *mapping.Codec, p side.Placement, sharded bool) *
 	return placed
 }
 
+// Spread reports whether the table's lanes are those of every shard.
+func (t *Table) Spread() bool { return t.hashed != nil }
+
 // Shard returns the shard that a key's document is likely to be on, or Home.
 func (t *Table) Shard(key record.Key) int {
 	if t.hashed == nil {

@@ -14,15 +14,18 @@ const heldBytes = 64
 //
 // A read has every change up to the lane's cursor, and none after its high watermark. So once the lane has passed the
 // watermark, the read with all the changes that have passed meanwhile is the row at the cursor. Their notes stay stored until then.
+//
+// The standby passes over a partial change while its key has a note. So a key whose read is needless is still held, to gather those.
 type heldRows struct {
-	// readings are committed in this order, so a key need only be in the first that has it.
+	// readings are committed in this order.
 	readings []*reading
-	rows     map[heldKey]heldRow
+	// rows has a key's place in each reading that settles a note of it. Only the first has anything to write.
+	rows map[heldKey][]heldRow
 	// bytes is the sum of the readings' own, and grown the part of that which changes have added.
 	bytes, grown int
 }
 
-// reading is what one commit writes, and the notes that it removes.
+// reading is what one commit writes, and the notes that it removes. It has a write for each of their keys, though it be a needless one.
 type reading struct {
 	high         side.Position
 	taken        []side.Notes
@@ -39,18 +42,27 @@ type heldRow struct {
 
 func keyOf(c *side.Change) heldKey { return heldKey{c.Table.Name, string(c.Key)} }
 
+// needless returns a write that only holds the place of a change's key.
+func needless(c *side.Change) side.Change {
+	return side.Change{Kind: side.Put, Table: c.Table, Key: c.Key}
+}
+
+func isNeedless(c side.Change) bool { return c.Kind == side.Put && c.Row == nil }
+
 // add copies the rows, which may share their memory with others that were read.
 func (h *heldRows) add(writes []side.Change, taken []side.Notes, high side.Position) {
 	if h.rows == nil {
-		h.rows = map[heldKey]heldRow{}
+		h.rows = map[heldKey][]heldRow{}
 	}
 	r := &reading{high: high, taken: taken, bytes: heldBytes}
 	for _, c := range writes {
-		if key := keyOf(&c); h.rows[key].in == nil {
-			c.Key, c.Row = slices.Clone(c.Key), slices.Clone(c.Row)
-			h.rows[key] = heldRow{r, len(r.writes)}
-			r.writes, r.bytes = append(r.writes, c), r.bytes+heldBytes+c.Bytes()
+		key := keyOf(&c)
+		if len(h.rows[key]) > 0 {
+			c = needless(&c)
 		}
+		c.Key, c.Row = slices.Clone(c.Key), slices.Clone(c.Row)
+		h.rows[key] = append(h.rows[key], heldRow{r, len(r.writes)})
+		r.writes, r.bytes = append(r.writes, c), r.bytes+heldBytes+c.Bytes()
 	}
 	for i, notes := range taken {
 		taken[i].Keys = nil
@@ -68,17 +80,20 @@ func (h *heldRows) add(writes []side.Change, taken []side.Notes, high side.Posit
 func (h *heldRows) pass(changes []side.Change) {
 	for i := 0; i < len(changes) && len(h.rows) > 0; i++ {
 		c := &changes[i]
-		row, held := h.rows[keyOf(c)]
-		if !held {
+		places := h.rows[keyOf(c)]
+		if len(places) == 0 {
 			continue
 		}
+		row := places[0]
 		write := &row.in.writes[row.at]
 		before := len(write.Row)
-		if c.Kind == side.Put && c.Row.Partial() {
+		switch {
+		case c.Kind != side.Put || !c.Row.Partial():
+			*write = needless(write)
+		case isNeedless(*write):
+			write.Row, write.Existed = slices.Clone(c.Row), true
+		default:
 			write.Row = record.Merge(write.Row, c.Row)
-		} else {
-			delete(h.rows, keyOf(c))
-			*write = side.Change{}
 		}
 		more := len(write.Row) - before
 		row.in.bytes, row.in.grown, h.bytes, h.grown = row.in.bytes+more, row.in.grown+more, h.bytes+more, h.grown+more
@@ -92,11 +107,14 @@ func (h *heldRows) take(at side.Position) *reading {
 	}
 	r := h.readings[0]
 	h.readings, h.bytes, h.grown = slices.Delete(h.readings, 0, 1), h.bytes-r.bytes, h.grown-r.grown
-	r.writes = slices.DeleteFunc(r.writes, func(c side.Change) bool { return c.Table == nil })
 	for i := range r.writes {
 		r.writes[i].Position = at
-		delete(h.rows, keyOf(&r.writes[i]))
+		key := keyOf(&r.writes[i])
+		if h.rows[key] = h.rows[key][1:]; len(h.rows[key]) == 0 {
+			delete(h.rows, key)
+		}
 	}
+	r.writes = slices.DeleteFunc(r.writes, isNeedless)
 	if len(h.readings) == 0 {
 		*h = heldRows{}
 	}

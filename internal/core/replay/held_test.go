@@ -70,7 +70,16 @@ type paged struct {
 	given int
 }
 
+// The page of id + secondPage has the same key as that of id.
+const secondPage = 100_000
+
 func pageOf(id int64) string { return fmt.Sprintf("%06d", id) }
+
+func (l *paged) noteAgain(id int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ids = append(l.ids, id+secondPage)
+}
 
 func landPages(p *memtest.Pair, ids ...int64) *paged {
 	l := &paged{Store: p.Standby.Store, pair: p, ids: ids}
@@ -86,7 +95,7 @@ func (l *paged) Notes(_ context.Context, _ side.Lane, t *record.Table, after str
 	notes := side.Notes{Table: t}
 	for _, id := range l.ids {
 		if len(notes.Keys) < most && pageOf(id) > after {
-			notes.Pages, notes.Keys = append(notes.Pages, pageOf(id)), append(notes.Keys, l.pair.Key(id))
+			notes.Pages, notes.Keys = append(notes.Pages, pageOf(id)), append(notes.Keys, l.pair.Key(id%secondPage))
 			l.given++
 		}
 	}
@@ -94,9 +103,14 @@ func (l *paged) Notes(_ context.Context, _ side.Lane, t *record.Table, after str
 }
 
 func (l *paged) Apply(ctx context.Context, batch side.Batch) error {
-	err := l.Store.Apply(ctx, batch)
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if len(batch.Notes) == 0 {
+		batch.Changes = slices.DeleteFunc(slices.Clone(batch.Changes), func(c side.Change) bool {
+			return c.Kind == side.Put && c.Row.Partial() && slices.ContainsFunc(l.ids, func(id int64) bool { return slices.Equal(l.pair.Key(id%secondPage), c.Key) })
+		})
+	}
+	err := l.Store.Apply(ctx, batch)
 	if err == nil && len(batch.Notes) > 0 {
 		l.ids = slices.DeleteFunc(l.ids, func(id int64) bool { return slices.Contains(batch.Notes[0].Pages, pageOf(id)) })
 	}
@@ -169,6 +183,39 @@ func TestAHeldRowTakesInTheChangesThatFollowItsRead(t *testing.T) {
 		log.give(1)
 		if got := p.Target.Entries(p.Table); len(got) != 1 || !slices.Equal(got[0].Row, p.Row(1, 3)) {
 			t.Errorf("the target has %v", got)
+		}
+	})
+}
+
+func TestANeedlessReadBringsThePartialChangesThatWerePassedOver(t *testing.T) {
+	story(t, memside.Options{Partial: true, BatchChanges: 1}, memside.Options{}, func(t *testing.T, p *memtest.Pair) {
+		p.Put(1, 1)
+		p.Put(2, 1)
+		skipToHead(t, p)
+		p.Do(p.DeleteOp(2))
+		p.Put(2, 2)
+		p.Put(2, 3)
+		l, log := landPages(p, 1, 2), ownBehind(t, p)
+		log.give(3)
+		if left, _ := l.count(); left > 0 || p.Value(p.Target, 2) != 3 {
+			t.Errorf("%d notes are left, and the target has %v", left, p.Target.Entries(p.Table))
+		}
+	})
+}
+
+func TestAKeyInTwoReadingsLosesNoPartialChange(t *testing.T) {
+	story(t, memside.Options{Partial: true, BatchChanges: 1}, memside.Options{}, func(t *testing.T, p *memtest.Pair) {
+		p.Put(1, 1)
+		skipToHead(t, p)
+		p.Put(1, 2)
+		l, log := landPages(p, 1), ownBehind(t, p)
+		time.Sleep(time.Minute)
+		p.Put(1, 3)
+		l.noteAgain(1)
+		time.Sleep(time.Minute)
+		log.give(2)
+		if left, given := l.count(); left > 0 || given != 2 || p.Value(p.Target, 1) != 3 {
+			t.Errorf("%d of %d notes are left, and the target has %v", left, given, p.Target.Entries(p.Table))
 		}
 	})
 }

@@ -57,14 +57,14 @@ func (l *lane) reread(ctx context.Context) (more bool, err error) {
 func (l *lane) holdNotes(ctx context.Context, stager side.Stager) (more bool) {
 	var writes []side.Change
 	var taken []side.Notes
-	room, settled := noteBatches*l.queue.batchBytes, 0
+	room, needed := noteBatches*l.queue.batchBytes, 0
 	for _, t := range stager.Landed() {
 		r := l.rereadingOf(t)
-		if time.Now().Before(r.restsUntil) || room <= 0 || len(writes) >= mostNotes || settled >= mostSettled {
+		if time.Now().Before(r.restsUntil) || room <= 0 || needed >= mostNotes || len(writes) >= mostSettled {
 			continue
 		}
 		began := time.Now()
-		notes, rows, err := l.readNotes(ctx, t, r, min(r.most, mostNotes-len(writes)))
+		notes, rows, err := l.readNotes(ctx, t, r, min(r.most, mostNotes-needed))
 		switch {
 		case errors.Is(err, side.ErrNoRoom):
 			r.most, more = max(r.most/noteRoom, 1), true
@@ -80,8 +80,8 @@ func (l *lane) holdNotes(ctx context.Context, stager side.Stager) (more bool) {
 				bytes += rows[i].Weight()
 			}
 			r.most, r.patience = max(min(noteBatches*l.queue.batchBytes*len(rows)/bytes, 2*noteRoom*r.most, mostNotes), 1), notePatience
-			settled += len(rows)
-			writes, taken, room = append(writes, l.unlessStored(ctx, t, rows)...), append(taken, notes), room-bytes
+			needed += len(rows) - l.spareStored(ctx, t, rows)
+			writes, taken, room = append(writes, rows...), append(taken, notes), room-bytes
 		}
 	}
 	if len(taken) == 0 {
@@ -129,11 +129,11 @@ func (l *lane) readNotes(ctx context.Context, t *record.Table, r *rereading, mos
 	return notes, changes, err
 }
 
-// unlessStored leaves out the rows that were loaded after their last change, since a read costs a fraction of a write. If it cannot tell, it leaves none out.
-func (l *lane) unlessStored(ctx context.Context, t *record.Table, rows []side.Change) []side.Change {
+// spareStored makes needless the rows that were loaded after their last change, since a read costs a fraction of a write, and counts them. If it cannot tell, it spares none.
+func (l *lane) spareStored(ctx context.Context, t *record.Table, rows []side.Change) (spared int) {
 	// A document in an earlier shape may read as the row only until it is edited.
 	if len(rows) == 0 || slices.ContainsFunc(l.feed.State.Jobs, func(job plan.Job) bool { return len(job.LateEdits[t.Name]) > 0 }) {
-		return rows
+		return 0
 	}
 	ctx, cancel := context.WithTimeout(ctx, notePatience)
 	defer cancel()
@@ -143,16 +143,15 @@ func (l *lane) unlessStored(ctx context.Context, t *record.Table, rows []side.Ch
 	}
 	stored, _, err := side.LookupAll(ctx, l.feed.Direction.Standby, []side.LookupRequest{request})
 	if err != nil {
-		return rows
+		return 0
 	}
-	var differing []side.Change
 	for i, c := range rows {
 		// A deletion may have to leave a marker.
-		if c.Kind != side.Put || stored[i].Row == nil || !record.Matches(c.Row, stored[i].Row) {
-			differing = append(differing, c)
+		if c.Kind == side.Put && stored[i].Row != nil && record.Matches(c.Row, stored[i].Row) {
+			rows[i], spared = needless(&c), spared+1
 		}
 	}
-	return differing
+	return spared
 }
 
 // commitNotes leaves the lane's position, and the time of its next batch, as they are.

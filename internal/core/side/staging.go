@@ -10,7 +10,7 @@ import (
 //
 // From GateOpen on, Load may put such a table's rows in a place of their own, and Apply then only notes the keys that
 // change. The table lands when that place takes the table's: no earlier load is stored after that, and Apply and Load work
-// as for any table. Each lane then reads its noted keys again. GateClosed lands the table, and waits until no note is left
+// as for any table, except that a partial change of a key that has a note is left to the Batch that settles the note. Each lane then reads its noted keys again. GateClosed lands the table, and waits until no note is left
 // and every cursor has passed its Seen.
 type Stager interface {
 	// Landed returns the tables whose notes are due, as far as Apply has seen. It does no I/O.

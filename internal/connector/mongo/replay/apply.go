@@ -78,13 +78,13 @@ func (s *Receiver) ApplyUnder(outside context.Context, batch side.Batch, vacate 
 	var noted []note
 	err := s.Run(outside, store.Guarded{
 		AtHome: slices.ContainsFunc(moves, func(m side.Move) bool { return s.Guards.Lane(m.Lane).AtHome() }),
-		Scope:  store.Scope{Tables: gatedTables(batch.Changes)}, Refused: side.ErrCursorMoved,
+		Scope:  store.Scope{Tables: s.gatedTables(batch.Changes)}, Refused: side.ErrCursorMoved,
 		Admit: func(v *store.View) error { return cmp.Or(v.StandingBy(s.Config.Migration), shape.OutOfStep(v, batch)) },
 		Work: func(ctx context.Context, v *store.View) error {
 			if err := store.Held(s.Guards.Move(ctx, v.Stamp, moves)); err != nil {
 				return err
 			}
-			changes, notes, err := s.keepNotes(ctx, v, batch, outsideWipes(v, batch.Changes))
+			changes, notes, err := s.keepNotes(ctx, v, batch, s.outsideWipes(v, batch.Changes))
 			if noted = notes; err != nil {
 				return err
 			}
@@ -113,13 +113,19 @@ func (s *Receiver) ApplyUnder(outside context.Context, batch side.Batch, vacate 
 }
 
 // outsideWipes leaves out the changes that a wipe under way would remove. The copy that follows it has them.
-func outsideWipes(v *store.View, changes []side.Change) []side.Change {
-	if len(v.Wiping) == 0 {
-		return changes
-	}
+// A table that may be staged stays empty until its gate opens, since its landing could take a row away again.
+func (s *Receiver) outsideWipes(v *store.View, changes []side.Change) []side.Change {
 	wiping := map[string]bool{}
 	for _, name := range v.Wiping {
 		wiping[name] = true
+	}
+	for name := range s.Config.Placement.Staged {
+		if v.Gates[name].Step == side.GateWiped {
+			wiping[name] = true
+		}
+	}
+	if len(wiping) == 0 {
+		return changes
 	}
 	return slices.DeleteFunc(slices.Clone(changes), func(c side.Change) bool { return wiping[c.Table.Name] })
 }
@@ -127,11 +133,11 @@ func outsideWipes(v *store.View, changes []side.Change) []side.Change {
 func isPartial(change side.Change) bool { return change.Kind == side.Put && change.Row.Partial() }
 
 // gatedTables returns the tables in which a change depends on the gate.
-func gatedTables(changes []side.Change) []*record.Table {
+func (s *Receiver) gatedTables(changes []side.Change) []*record.Table {
 	var tables []*record.Table
 	seen := map[*record.Table]bool{}
 	for _, change := range changes {
-		if !seen[change.Table] && (change.Kind == side.Delete || change.Table.Claimed || isPartial(change)) {
+		if !seen[change.Table] && (change.Kind == side.Delete || change.Table.Claimed || s.Config.Placement.Staged[change.Table.Name] > 0 || isPartial(change)) {
 			seen[change.Table], tables = true, append(tables, change.Table)
 		}
 	}

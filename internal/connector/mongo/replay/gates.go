@@ -16,6 +16,11 @@ import (
 // does its work and records that it is done.
 func (s *Receiver) MoveGates(ctx context.Context, _ int, tables []*record.Table, to side.Gate) error {
 	started := store.Gate{Generation: int64(to.Generation), Step: to.Step}
+	if to.Step == side.GateOpen {
+		if err := s.stage(ctx, s.mayBeStaged(tables), started.Generation); err != nil {
+			return err
+		}
+	}
 	tables, err := s.setGates(ctx, tables, started)
 	if err != nil || len(tables) == 0 {
 		return err

@@ -188,7 +188,7 @@ func (l *loader) commit(ctx context.Context, part part, yield bool) error {
 			if err != nil {
 				return err
 			}
-			discarded, err = l.write(ctx, part.Insertion, l.suspects(part.Entries, conflicts))
+			discarded, err = l.write(ctx, v, part.Insertion, l.suspects(part.Entries, conflicts))
 			if documents.IsDuplicate(err) && conflicts < store.ConflictsBeforeHalving { // the guess may have been wrong
 				err = store.ErrConflict
 			}
@@ -237,7 +237,7 @@ func keysOf(entries []side.Entry) []record.Key {
 }
 
 // write inserts the rows, but for those of the suspects' keys that do hold something.
-func (l *loader) write(ctx context.Context, part documents.Insertion, suspects []record.Key) (discarded int, err error) {
+func (l *loader) write(ctx context.Context, v *store.View, part documents.Insertion, suspects []record.Key) (discarded int, err error) {
 	c := l.collection
 	held, err := c.Holdings(ctx, suspects)
 	if err != nil {
@@ -248,10 +248,14 @@ func (l *loader) write(ctx context.Context, part documents.Insertion, suspects [
 		return 0, c.Insert(ctx, part)
 	}
 	c.Calm.Store(0)
+	completable, err := l.side.completable(ctx, v, c.Table, held)
+	if err != nil {
+		return 0, err
+	}
 	var completions documents.Bulk
 	rest := c.InsertionOf(slices.DeleteFunc(slices.Clone(part.Entries), func(entry side.Entry) bool {
 		h, taken := held[string(entry.Key)]
-		if h.Stub != nil {
+		if completable[string(entry.Key)] {
 			completions.Put(c.Collection, entry.Key, record.Merge(entry.Row, h.Stub))
 		} else if taken {
 			discarded++

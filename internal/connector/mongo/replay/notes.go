@@ -33,6 +33,8 @@ type page struct {
 	Place int64  `bson:"place"`
 	Count int    `bson:"count"`
 	Keys  []byte `bson:"keys"` // a record.Pack
+	// Noted has the entryOf each key. Its name is store.NotedField.
+	Noted [][]byte `bson:"noted,omitempty"`
 }
 
 // notebook is what a process remembers of the notes.
@@ -99,6 +101,11 @@ func (b *notebook) see(staged []store.Staging) {
 
 func (s *Receiver) notesOf(g store.Staging) string { return s.ID("notes", g.Label()+"/") }
 
+// pagesOf starts the ids of a lane's pages.
+func (s *Receiver) pagesOf(g store.Staging, lane side.Lane) string {
+	return fmt.Sprint(s.notesOf(g), lane.Index, "/")
+}
+
 // shelfOf returns the collection that has a lane's pages.
 func (s *Receiver) shelfOf(lane side.Lane) *mongo.Collection {
 	if s.Guards.Lane(lane).AtHome() {
@@ -116,11 +123,11 @@ func (s *Receiver) shelves() []*mongo.Collection {
 
 func (s *Receiver) appendPages(pages []page, prefix string, lane side.Lane, batch side.Batch, all []record.Key) []page {
 	for keys := range slices.Chunk(all, keysPerPage) {
-		var pack record.Pack
+		p := page{ID: fmt.Sprintf("%s%016x%s", prefix, batch.To.Batches, rand.Text()[:12]), Place: s.Guards.PlaceOf(lane), Count: len(keys)}
 		for _, key := range keys {
-			pack = pack.Append(key)
+			p.Keys, p.Noted = record.Pack(p.Keys).Append(key), append(p.Noted, entryOf(prefix, key))
 		}
-		pages = append(pages, page{fmt.Sprintf("%s%016x%s", prefix, batch.To.Batches, rand.Text()[:12]), s.Guards.PlaceOf(lane), len(keys), pack})
+		pages = append(pages, p)
 	}
 	return pages
 }
@@ -153,7 +160,11 @@ func (s *Receiver) keepNotes(ctx context.Context, v *store.View, batch side.Batc
 			return nil, nil, err
 		}
 	}
-	return rest, noted, nil
+	if len(batch.Notes) > 0 { // Its partial changes are those that were passed over.
+		return rest, noted, nil
+	}
+	rest, err := s.withoutStalePatches(ctx, v, rest)
+	return rest, noted, err
 }
 
 // divert turns the changes of the tables that are loading into pages.
@@ -186,7 +197,7 @@ func (s *Receiver) divert(v *store.View, batch side.Batch, changes []side.Change
 		}
 	})
 	for to, some := range keys {
-		pages[to.lane] = s.appendPages(pages[to.lane], fmt.Sprint(s.notesOf(loading[to.table]), to.lane.Index, "/"), to.lane, batch, some)
+		pages[to.lane] = s.appendPages(pages[to.lane], s.pagesOf(loading[to.table], to.lane), to.lane, batch, some)
 	}
 	return rest, noted
 }
@@ -217,9 +228,9 @@ func (s *Receiver) Notes(ctx context.Context, lane side.Lane, t *record.Table, a
 	if at < 0 {
 		return notes, nil
 	}
-	ids := append(store.Under(fmt.Sprint(s.notesOf(landed[at]), lane.Index, "/")), bson.E{Key: "$gt", Value: after})
+	ids := append(store.Under(s.pagesOf(landed[at], lane)), bson.E{Key: "$gt", Value: after})
 	filter := store.Doc("_id", ids, "place", s.Guards.PlaceOf(lane))
-	found, err := s.shelfOf(lane).Find(ctx, filter, options.Find().SetHint(byID).SetLimit(int64(min(most, pagesAtOnce))).SetBatchSize(pagesAtOnce+1))
+	found, err := s.shelfOf(lane).Find(ctx, filter, options.Find().SetProjection(store.Doc(store.NotedField, 0)).SetHint(byID).SetLimit(int64(min(most, pagesAtOnce))).SetBatchSize(pagesAtOnce+1))
 	pages, err := store.All[page](ctx, found, err)
 	seen := map[string]bool{}
 	for i := 0; i < len(pages) && len(notes.Keys) < most && err == nil; i++ {

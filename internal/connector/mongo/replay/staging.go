@@ -35,8 +35,6 @@ func (s *Receiver) stageStep(ctx context.Context, tables []*record.Table, step s
 	switch step.Step {
 	case side.GateWiped:
 		return s.unstage(ctx, tables, step.Generation)
-	case side.GateOpen:
-		return s.stage(ctx, tables, step)
 	case side.GateClosed:
 		staged, err := s.stagingsOf(ctx, tables, func(g store.Staging) bool { return g.Generation == step.Generation })
 		if err == nil {
@@ -83,23 +81,29 @@ func (s *Receiver) unstage(ctx context.Context, tables []*record.Table, generati
 	return s.forget(ctx, stale)
 }
 
-// stage has every lane note the tables' changes before their gates take loads.
-func (s *Receiver) stage(ctx context.Context, tables []*record.Table, step store.Gate) error {
-	staged, err := s.shaper.CreateStaging(ctx, tables, step.Generation)
+// stage comes before the tables' gates open. A lane thus goes from passing over their changes straight to noting them.
+func (s *Receiver) stage(ctx context.Context, tables []*record.Table, generation int64) error {
+	if len(tables) == 0 {
+		return nil
+	}
+	wiped := store.Gate{Generation: generation, Step: side.GateWiped, Done: true}
+	v, err := s.ViewOf(ctx, store.Scope{Tables: tables})
 	if err != nil {
 		return err
 	}
-	err = s.changeStagings(ctx, tables, staged, func(v *store.View, g store.Staging) bson.D {
-		if v.Gates[g.Table] != step || v.StagingOf(g.Table).Stage != 0 {
+	if tables = slices.DeleteFunc(tables, func(t *record.Table) bool { return v.Gates[t.Name] != wiped }); len(tables) == 0 {
+		return nil
+	}
+	staged, err := s.shaper.CreateStaging(ctx, tables, generation)
+	if err != nil {
+		return err
+	}
+	return s.changeStagings(ctx, tables, staged, func(v *store.View, g store.Staging) bson.D {
+		if v.Gates[g.Table] != wiped || v.StagingOf(g.Table).Stage != 0 {
 			return nil
 		}
 		return store.Doc("$push", store.Doc("staged", g))
 	})
-	if err != nil {
-		return err
-	}
-	// An earlier try may have stored records that this one would not have.
-	return s.Barrier(ctx, store.AbandonedAfter)
 }
 
 // changeStagings stores the updates that change returns for some records, given a view with the tables' gates.

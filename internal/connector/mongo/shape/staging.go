@@ -43,12 +43,30 @@ func (s *Shaper) CreateStaging(ctx context.Context, tables []*record.Table, gene
 	err := store.InParallel(ctx, numbers, func(ctx context.Context, i int) (err error) {
 		if i > 0 {
 			staged[i], err = s.createStaging(ctx, s.CollectionOf(tables[i-1]), generation)
-		} else if s.Config.Placement.Shards > 0 {
-			err = s.createCollection(ctx, s.NotesName(), store.Doc("place", "hashed"))
+		} else {
+			err = s.readyForNotes(ctx, tables)
 		}
 		return err
 	})
 	return slices.DeleteFunc(staged, func(g store.Staging) bool { return g.Stage == 0 }), err
+}
+
+// readyForNotes makes and indexes the collections in which the lanes of some tables keep their notes.
+func (s *Shaper) readyForNotes(ctx context.Context, tables []*record.Table) error {
+	var shelves []string
+	if s.Config.Placement.Shards > 0 {
+		if err := s.createCollection(ctx, s.NotesName(), store.Doc("place", "hashed")); err != nil {
+			return err
+		}
+		shelves = append(shelves, s.NotesName())
+	}
+	if shelves == nil || slices.ContainsFunc(tables, func(t *record.Table) bool { return !s.CollectionOf(t).Place.Spread() }) {
+		shelves = append(shelves, s.Control.Name())
+	}
+	index := store.Doc("name", store.NotedField, "key", store.Doc(store.NotedField, 1), "sparse", true)
+	return store.InParallel(ctx, shelves, func(ctx context.Context, shelf string) error {
+		return s.alterIndexes(ctx, shelf, store.Doc("createIndexes", shelf, "indexes", bson.A{index}, "commitQuorum", "majority"))
+	})
 }
 
 // mayRename reports whether the login has the rights, and can see that the operator uses no zones. Those belong to a name, and refuse a rename.
@@ -86,7 +104,7 @@ func (s *Shaper) createStaging(ctx context.Context, c *store.Collection, generat
 	if err != nil || slices.ContainsFunc(built, func(b BuiltIndex) bool { return b.Name != "_id_" && (b.Name == "" || b.Name != shardIndexName(c)) }) {
 		return none, err
 	}
-	g := store.Staging{Table: c.Table.Name, Generation: generation, Stage: store.Loading, Replaces: *own}
+	g := store.Staging{Table: c.Table.Name, Generation: generation, Stage: store.Loading, Replaces: *own, Indexed: true}
 	name := s.StagingPrefix() + g.Label()
 	if err := s.createCollection(ctx, name, shardKeyFor(c)); err != nil {
 		return none, fmt.Errorf("table %q: %w", g.Table, err)

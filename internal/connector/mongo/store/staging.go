@@ -32,7 +32,12 @@ type Staging struct {
 	// UUID is the staging collection's, and Replaces that of the one which has the table's name until the rename.
 	UUID     bson.Binary `bson:"uuid"`
 	Replaces bson.Binary `bson:"replaces"`
+	// Indexed says that its notes can be found by their keys, under NotedField. An earlier release's cannot.
+	Indexed bool `bson:"indexed,omitempty"`
 }
+
+// NotedField lists the keys in a page of notes, for an index.
+const NotedField = "noted"
 
 // Label tells the copy from all others of its migration. It is short, whatever the table's name.
 func (g Staging) Label() string { return fmt.Sprint(TableLabel(g.Table), g.Generation) }

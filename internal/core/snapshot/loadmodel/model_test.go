@@ -40,6 +40,10 @@ const (
 	holdRereads
 	mergeByColumn
 	dropReplacedRows
+	skipNotedPatches
+	gatherSkippedPatches
+	leaveNotedStubs
+	writeNothingBeforeNotes
 	holdLoads
 	duplicateNeedsMajority
 	onlyDuplicateIDIsStored
@@ -56,7 +60,7 @@ const (
 func expect(t *testing.T, name string, in setting, without rule, want harm) {
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
-		in.anyOrder = want != none && want != outOfOrder
+		in.anyOrder = want != none && want != outOfOrder && want != mixedRow
 		got := explore(in, without)
 		t.Logf("%v in %d worlds: %s", got.harm, got.worlds, strings.Join(got.steps, "; "))
 		if got.harm != want {
@@ -91,8 +95,12 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 		deleteAbsentKeys:          {"a key that is gone is deleted", hotKey, wrongRow},
 		compareCursor:             {"a re-read names its cursor", hotKey, wrongRow},
 		holdRereads:               {"a re-read waits for its lane", hotKey, outOfOrder},
-		mergeByColumn:             {"a held row takes in the partial changes that pass", hotKey, outOfOrder},
+		mergeByColumn:             {"a held row takes in the partial changes that pass", hotKey, wrongRow},
 		dropReplacedRows:          {"a held row gives way to a whole change", hotKey, outOfOrder},
+		skipNotedPatches:          {"a partial change passes over a noted key", hotKey, mixedRow},
+		gatherSkippedPatches:      {"a needless re-read gathers the partial changes", hotKey, wrongRow},
+		writeNothingBeforeNotes:   {"the table stays empty until the lanes note", manyNotes, outOfOrder},
+		leaveNotedStubs:           {"no load completes the stub of a noted key", manyNotes, mixedRow},
 		holdLoads:                 {"a load waits for its lane", hotKey, outOfOrder},
 		duplicateNeedsMajority:    {"a duplicate needs its majority", elections, wrongRow},
 		onlyDuplicateIDIsStored:   {"no other error counts as stored", elections, wrongRow},

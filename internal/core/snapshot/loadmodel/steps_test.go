@@ -118,7 +118,7 @@ func (m *model) load(w *world) {
 		m.step(w, "a load commits under the gate", takes, func(w *world) {
 			if doc := &w.own.doc; *doc == (document{}) {
 				doc.row = r.row
-			} else if doc.marked && doc.exists() && r.row.exists() {
+			} else if doc.marked && doc.exists() && r.row.exists() && (!w.lane.noted || !m.keeps(leaveNotedStubs)) {
 				*doc = document{row: row{doc.short, r.row.long}}
 			}
 			done(w, true)
@@ -151,14 +151,14 @@ func (m *model) insert(w *world, r read) bool {
 func (m *model) replay(w *world) {
 	for acted := w.floor; acted <= w.stage; acted++ {
 		pass := func(w *world) {
-			if w.lane.at++; w.step > wiping {
+			if w.lane.at++; w.step > wiping && (acted > unstaged || !m.keeps(writeNothingBeforeNotes)) {
 				m.apply(w, w.log[w.lane.at], acted)
 			}
 		}
 		m.step(w, "a batch commits", w.lane.at < w.end, func(w *world) { pass(w); m.merge(w, w.log[w.lane.at]) })
 		m.step(w, "another owner's batch commits", w.lane.at < w.end && w.reread.generation != 0, func(w *world) {
 			if pass(w); m.keeps(compareCursor) { // it can never commit
-				w.reread, w.needless = read{}, false
+				w.reread, w.needless, w.gathered = read{}, false, 0
 			}
 		})
 	}
@@ -170,14 +170,17 @@ func (m *model) merge(w *world, c commit) {
 	case w.reread.generation == 0:
 	case c.kind != patch:
 		if m.keeps(dropReplacedRows) {
-			w.reread.row, w.needless = row{}, true
+			w.reread.row, w.needless, w.gathered = row{}, true, 0
+		}
+	case w.needless:
+		if m.keeps(gatherSkippedPatches) {
+			w.gathered = c.row.short
 		}
 	case w.reread.row.exists() && m.keeps(mergeByColumn):
 		w.reread.row.short = c.row.short
 	}
 }
 
-// apply does not ask whether the key is noted, so the notes need no index.
 func (m *model) apply(w *world, c commit, acted stage) {
 	marking := w.step < clean
 	switch doc := &w.own.doc; {
@@ -187,6 +190,7 @@ func (m *model) apply(w *world, c commit, acted stage) {
 		*doc = document{row: c.row}
 	case c.kind == remove:
 		*doc = document{marked: marking}
+	case w.lane.noted && m.keeps(skipNotedPatches):
 	case doc.exists():
 		doc.short = c.row.short
 	case !doc.marked && marking:
@@ -199,15 +203,17 @@ func (m *model) readAgain(w *world) {
 	r, listed := w.reread, w.lane.noted || m.staleListings
 	m.step(w, "read the noted key", w.stage == landed && listed && r.generation != w.generation, func(w *world) {
 		now := w.log[w.end].row
-		w.reread, w.needless = read{w.generation, w.end, now}, now.exists() && w.own.doc == document{row: now}
+		w.reread, w.needless, w.gathered = read{w.generation, w.end, now}, now.exists() && w.own.doc == document{row: now}, 0
 	})
 	due := r.generation != 0 && (r.high <= w.lane.at || !m.keeps(holdRereads))
 	accepted := w.lane.noted && r.generation == w.generation
 	for acted := w.floor; acted <= w.stage; acted++ {
 		m.step(w, "the re-read commits", due && accepted, func(w *world) {
-			needless := w.needless
-			w.lane.noted, w.reread, w.needless = false, read{}, false
+			needless, gathered := w.needless, w.gathered
+			w.lane.noted, w.reread, w.needless, w.gathered = false, read{}, false, 0
 			switch {
+			case gathered != 0:
+				m.apply(w, commit{patch, row{short: gathered}}, acted)
 			case needless:
 			case r.row.exists():
 				m.apply(w, commit{put, r.row}, acted)

@@ -2,6 +2,8 @@
 // It follows one key and its lane. Other keys only make the leader wait longer.
 package loadmodel
 
+import "slices"
+
 // A row has a short column and a long one, which the log leaves out unless it changes.
 // Each holds the number of the commit that wrote it, plus one. The zero row is absent.
 type row struct{ short, long int8 }
@@ -99,6 +101,8 @@ type world struct {
 	// These are in the memory of the lane's owner. A re-read is needless if the table has its row without it.
 	reread               read
 	remembered, needless bool
+	// gathered is the short column of the last partial change that has passed a needless re-read.
+	gathered int8
 
 	staging [mostGenerations + 1]collection
 	own     collection
@@ -117,6 +121,7 @@ const (
 	none harm = iota
 	wrongRow
 	outOfOrder
+	mixedRow
 	lateLoad
 	freeName
 	lostCollection
@@ -125,7 +130,7 @@ const (
 
 func (h harm) String() string {
 	return [...]string{
-		"no harm", "a wrong row", "a row goes back", "a late load makes a collection",
+		"no harm", "a wrong row", "a row goes back", "a row that the source never had", "a late load makes a collection",
 		"the table's name is free for the application's writes", "a stranger's collection is dropped", "no way to a cutover",
 	}[h]
 }
@@ -139,10 +144,11 @@ func (w *world) show(before collection) {
 	case doc.exists():
 		if doc.short < w.shown.short || !doc.marked && doc.long < w.shown.long {
 			w.harm = outOfOrder
+		} else if !doc.marked && !slices.ContainsFunc(w.log[:], func(c commit) bool { return c.row == doc.row }) {
+			w.harm = mixedRow
 		}
 		w.shown = row{doc.short, max(doc.long, w.shown.long)}
-	// A table that lands early lacks the rows that replay wrote before the lanes began to note, until they are loaded.
-	case before.doc.exists() && w.shown.exists() && (before.uuid == w.own.uuid || w.step > open):
+	case before.doc.exists() && w.shown.exists():
 		for w.log[w.shown.short-1].row.exists() {
 			if w.shown.short > w.end {
 				w.harm = outOfOrder
