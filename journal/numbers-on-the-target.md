@@ -29,6 +29,34 @@ Only the third was built, so the others have no figures.
 
 With MongoDB killed after 1,500,000 numbers, and `--skip-numbers 0`, the sequence went on from 2,120,011.
 
+## After `finish`
+
+Three cases still gave a number twice. In two the counter was its own only memory, and a restore took it back: after `finish`, or before a `finish` that could not read the sequence.
+That is worse than a restored sequence, since a gateway that ran on still held a block which the counter gave out again. In the third PostgreSQL went on drawing from a sequence that had been handed over.
+
+| Against a restore | Outcome |
+|---|---|
+| Refuse a `finish` without the source | It mends one case of two, and the way on would be a guess for each of 900 sequences |
+| Each gateway remembers what it has taken | A gateway that restarts, or a second one, knows nothing |
+| Notice the restore by the collection's UUID | A restore of the files keeps it. It would not say how far to skip either |
+| Numbers from the clock | They fit no `integer` |
+| **The control nodes hear of each block before it is given** | Built. A block that they have heard of is dropped, and the counter passes their mark. A `finish` without the source does the same for all counters |
+
+The price is that a gateway which reaches no majority of the control nodes has only its spare numbers. So it now keeps those after `finish` too.
+To give numbers anyway and tell them later was considered, and is wrong if that gateway dies first.
+
+| Against PostgreSQL's draws | Outcome |
+|---|---|
+| Move the sequence to the middle of its range | Nobody is refused. But invoice numbers would jump to 16 digits, and `lpad` cuts those short in silence |
+| Revoke its rights | A superuser passes, and the next `GRANT ON ALL SEQUENCES` undoes it |
+| See whether it has moved since the cutover | A draw whose answer was lost, or a rollback that was given up, looks the same, and would refuse a healthy `finish` |
+| **Put it at its end, under its lock** | Built. `nextval` fails. Its comment keeps the last number, so a `finish` that is repeated reads that, and reopening the tables puts it back |
+
+So that this stops no table that stays, more sequences count as shared: one that such a table's trigger names, and, while any table but a schema tool's stays, one that no migrated table owns or has as its default.
+
+**What is left.** A plain driver's `$inc` after `finish` passes nothing of Tidemark's, so it is restored with the rows, as `nextval` is. Nor is anything left to tell if the control nodes' disks go back along with MongoDB.
+A source that is out of reach at `finish` is closed once it comes back. A sequence whose owner's rights Tidemark lacks cannot be closed, and is handed over only if no table stays.
+
 ## A declared collection is fenced
 
 Leaving it out of the list of new collections was not enough. It would still count as another application's data, which needs a pass for the write block and can hang a sharded cluster while that is set. Behind the fence it needs neither.

@@ -94,16 +94,26 @@ func TestNoNumberIsGivenTwiceAndADeclaredCollectionBlocksNothing(t *testing.T) {
 	m.did(m.judge().Exec(t.Context(), "CREATE SEQUENCE falling INCREMENT -1; ALTER TABLE archive ALTER id SET DEFAULT nextval('falling')"))
 	m.settle()
 	m.cli.Must("finish")
+	if err := m.judge().QueryRow(t.Context(), "SELECT nextval('orders_id_seq')").Scan(&next); err == nil {
+		t.Errorf("PostgreSQL gave %d after finish", next)
+	}
 	m.pg.Kill()
+	counters, orders := m.app.Collection("_tidemark.numbers"), bson.M{"_id": "orders_id_seq"}
+	backup, err := counters.FindOne(t.Context(), orders).Raw()
+	m.ok(err)
 	draw("after finish")
 	if first := drawNumbers(t, gateway, "quiet", 1)[0]; first != 2 {
 		t.Errorf("a sequence that nobody had drawn from goes on from %d", first)
 	}
 	var counter struct{ Last, Step int64 }
-	m.ok(m.app.Collection("_tidemark.numbers").FindOneAndUpdate(t.Context(), bson.M{"_id": "orders_id_seq"}, bson.M{"$inc": bson.M{"last": 1}}).Decode(&counter))
+	m.ok(counters.FindOneAndUpdate(t.Context(), orders, bson.M{"$inc": bson.M{"last": 1}}).Decode(&counter))
 	note(counter.Last+counter.Step, "to a plain driver")
 	draw("after a plain driver")
 	draw("after a plain driver")
+	m.did(counters.ReplaceOne(t.Context(), orders, backup))
+	for range 10 {
+		draw("after a restore")
+	}
 	m.wantDocuments(2, "carts", bson.M{})
 }
 

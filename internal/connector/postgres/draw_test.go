@@ -49,3 +49,44 @@ func TestDrawTakesNumbersForGood(t *testing.T) {
 	f.move(side.Sealed)
 	f.want("SELECT nextval('replayed_id_seq')", "9011")
 }
+
+func TestClosedSequenceGivesNothingAndRemembersItsLastNumber(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, sharedDatabase(t), `
+		CREATE TABLE replayed (id bigserial PRIMARY KEY); COMMENT ON SEQUENCE replayed_id_seq IS 'ours';
+		CREATE TABLE falling (id int GENERATED ALWAYS AS IDENTITY (INCREMENT -2 CACHE 10) PRIMARY KEY); INSERT INTO falling DEFAULT VALUES;
+		CREATE TABLE unused (id serial PRIMARY KEY); CREATE TABLE called (id serial PRIMARY KEY); CREATE SEQUENCE free`)
+	f.exec("CREATE TABLE schema_migrations (version text)")
+	f.cutOver()
+	f.ok(f.apply(f.put("replayed", 70)))
+	want := func(lasts string) []side.Counter {
+		f.Helper()
+		counters, err := f.side.LastNumbers(t.Context())
+		f.ok(err)
+		var found []string
+		for _, c := range counters {
+			found = append(found, strings.TrimSpace(fmt.Sprintln(c.Sequence, c.Last, c.SharedWith)))
+		}
+		slices.Sort(found)
+		f.require(strings.Join(found, "; ") == lasts, "the last numbers are %q", found)
+		return counters
+	}
+	want("called_id_seq 0; falling_id_seq -19; free 0; replayed_id_seq 70; unused_id_seq 0")
+	f.exec(`CREATE TABLE archive (id int);
+		CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.id := nextval('called_id_seq'); RETURN NEW; END$$;
+		CREATE TRIGGER fill BEFORE INSERT ON archive FOR EACH ROW EXECUTE FUNCTION fill()`)
+	const shared = "called_id_seq 0 archive; falling_id_seq -19; free 0 archive, for all that can be told; replayed_id_seq 70; unused_id_seq 0"
+	for range 2 {
+		f.ok(f.side.CloseSequences(t.Context(), slices.DeleteFunc(want(shared), func(c side.Counter) bool { return c.SharedWith != "" })))
+	}
+	want(shared)
+	f.want("SELECT (nextval('called_id_seq'), nextval('free'))", "(1,1)")
+	for _, sequence := range []string{"replayed_id_seq", "falling_id_seq", "unused_id_seq"} {
+		f.admin(fmt.Sprintf("DO $$BEGIN RAISE 'it gave %%', nextval('%s'); EXCEPTION WHEN sequence_generator_limit_exceeded THEN END$$", sequence))
+		if drawn, err := f.side.Draw(t.Context(), sequence, 1, nil); !errors.Is(err, side.ErrUnavailable) {
+			t.Errorf("%s gave %v, %v", sequence, drawn.Spare, err)
+		}
+	}
+	f.admin("SELECT _tidemark.reopen_sequences(id) FROM _tidemark.migration")
+	f.want("SELECT (nextval('replayed_id_seq'), nextval('falling_id_seq'), nextval('unused_id_seq'), obj_description('replayed_id_seq'::regclass))", "(71,-21,1,ours)")
+}

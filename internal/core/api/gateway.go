@@ -3,6 +3,7 @@ package api
 import (
 	"time"
 
+	"github.com/tidemark/tidemark/internal/core/numbers"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/witness"
@@ -22,6 +23,8 @@ var (
 	TradeMarks = Call[witness.Knowledge, witness.Knowledge]{"marks"}
 	// LeaveMarks returns once what a gateway has seen is saved.
 	LeaveMarks = Call[witness.Knowledge, Nothing]{"leave-marks"}
+	// NoteNumbers is a numbers.Witness. Any control node answers.
+	NoteNumbers = Call[numbers.Mark, numbers.Mark]{"note-numbers"}
 )
 
 // RouteRequest names the route that the caller has.

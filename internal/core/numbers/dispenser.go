@@ -89,7 +89,7 @@ func (b *block) nextSize(count int64) int64 {
 
 // wanted returns how many numbers a block should have spare. Those of a sequence that cycles would meet their next round.
 func (d *Dispenser) wanted(b *block) int64 {
-	if d.Source == nil || d.own(b.counter) || b.counter.Cycles || len(b.runs) >= mostRuns {
+	if b.counter.Cycles && !d.own(b.counter) || len(b.runs) >= mostRuns {
 		return 0
 	}
 	return int64(min(uint64(max(b.given, leastSpare)), mostSpare, Left(b.counter)/ShareOfRest))
@@ -139,6 +139,6 @@ func (d *Dispenser) refill(ctx context.Context, sequence string, b *block) {
 	defer b.mu.Unlock()
 	if b.refillFrom = time.Now(); err != nil && !errors.Is(err, context.Canceled) {
 		b.refillFrom = b.refillFrom.Add(refillPause)
-		slog.Warn("cannot reserve more numbers on the source", "sequence", sequence, "error", err)
+		slog.Warn("cannot reserve more numbers", "sequence", sequence, "error", err)
 	}
 }

@@ -3,6 +3,7 @@
 // Until finish, only numbers are given that have first been drawn from the sequence itself. So the source is always past them, and no switch
 // has anything to do in its pause, even one that cannot read the target. A Dispenser draws well ahead, to outlast an outage of the source.
 // It keeps those numbers in memory, where no restore of the target brings them back. The counter notes the furthest, and from finish on counts by itself.
+// A restore takes the counter back, so a Witness hears of every number before it is given.
 //
 // Every change to a counter is a compare-and-set, so any number of processes may use it.
 package numbers
@@ -36,6 +37,8 @@ type Keeper struct {
 	// Source is nil where the migration has finished.
 	Source side.Drawer
 	Target side.CounterStore
+	// Witness is needed to give numbers, and to hand over without a Source.
+	Witness Witness
 }
 
 // Left returns how many numbers follow a counter's last.
@@ -145,6 +148,10 @@ func (k Keeper) take(ctx context.Context, sequence string, count int64) ([]side.
 			err = side.ErrNoSequence
 		default:
 			runs, now, err = k.reserve(ctx, was, min(count, drawsAtOnce))
+			swapped = runs != nil
+		}
+		if err == nil && swapped && (k.own(now) || !now.Cycles) {
+			runs, err = k.unheardOf(ctx, runs, now)
 			swapped = runs != nil
 		}
 		if err != nil {

@@ -24,6 +24,11 @@ type sides struct {
 	// deaf has the source pass no number that it is told to.
 	deaf  bool
 	draws int
+	// closed has the sequence give no more.
+	closed bool
+	// heard is what the witness keeps.
+	heard       Mark
+	witnessDown bool
 }
 
 func newSides(last, step, end int64) *sides {
@@ -39,7 +44,7 @@ func (s *sides) LastNumbers(context.Context) ([]side.Counter, error) {
 func (s *sides) Draw(_ context.Context, name string, count int64, after *int64) (side.Counter, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.sourceDown {
+	if s.sourceDown || s.closed {
 		return side.Counter{}, errDown
 	} else if name != s.sequence.Sequence {
 		return side.Counter{}, side.ErrNoSequence
@@ -54,6 +59,25 @@ func (s *sides) Draw(_ context.Context, name string, count int64, after *int64) 
 		drawn.Spare = []side.Run{run}
 	}
 	return drawn, nil
+}
+
+func (s *sides) CloseSequences(_ context.Context, sequences []side.Counter) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closed = len(sequences) > 0
+	return nil
+}
+
+func (s *sides) witness(_ context.Context, mark Mark) (Mark, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	before := s.heard
+	if s.witnessDown {
+		return Mark{}, errDown
+	} else if !before.Covers(mark) {
+		s.heard = mark
+	}
+	return before, nil
 }
 
 func (s *sides) Counters(_ context.Context, names ...string) ([]side.Counter, error) {
@@ -81,7 +105,14 @@ func (s *sides) SwapCounters(_ context.Context, was, now []side.Counter) (bool, 
 }
 
 func (s *sides) keeper(epoch uint64) Keeper {
-	return Keeper{Migration: "m", Epoch: epoch, Source: s, Target: s}
+	return Keeper{Migration: "m", Epoch: epoch, Source: s, Target: s, Witness: s.witness}
+}
+
+// alone is a keeper that has no source.
+func (s *sides) alone(epoch uint64) Keeper {
+	k := s.keeper(epoch)
+	k.Source = nil
+	return k
 }
 
 // dispenser refills at once, so that a test knows what is spare.
@@ -142,15 +173,15 @@ func TestNoNumberIsGivenTwiceThoughDispensersMissSwitchesAndSwapsFail(t *testing
 			all.Wait()
 		}
 		s.lossy = false
-		note(next(t, Keeper{Target: s}, 5000))
+		note(next(t, s.alone(0), 5000))
 	}
 }
 
 func TestASequenceThatNobodyDrawsFromLosesNoNumber(t *testing.T) {
 	s := newSides(40, 2, 1000)
 	must(t, s.keeper(1).Set(t.Context()))
-	must(t, Keeper{Migration: "m", Epoch: 1, Target: s}.HandOver(t.Context()))
-	if drawn := next(t, Keeper{Target: s}, 2); s.sequence.Last != 40 || !slices.Equal(drawn, []int64{42, 44}) {
+	must(t, s.alone(1).HandOver(t.Context()))
+	if drawn := next(t, s.alone(0), 2); s.sequence.Last != 40 || !slices.Equal(drawn, []int64{42, 44}) {
 		t.Errorf("the sequence is at %d, and the counter gave %v", s.sequence.Last, drawn)
 	}
 }
@@ -158,8 +189,8 @@ func TestASequenceThatNobodyDrawsFromLosesNoNumber(t *testing.T) {
 func TestFinishWithoutTheSourceLeavesOutACounterFromAnEarlierCutover(t *testing.T) {
 	s := newSides(0, 1, 1000)
 	must(t, s.keeper(1).Set(t.Context()))
-	must(t, Keeper{Migration: "m", Epoch: 3, Target: s}.HandOver(t.Context()))
-	if drawn, err := dispenser(t, Keeper{Target: s}).Next(t.Context(), "s", 1); !errors.Is(err, side.ErrNoSequence) {
+	must(t, s.alone(3).HandOver(t.Context()))
+	if drawn, err := dispenser(t, s.alone(0)).Next(t.Context(), "s", 1); !errors.Is(err, side.ErrNoSequence) {
 		t.Errorf("got %v, %v", drawn, err)
 	}
 }
@@ -191,8 +222,52 @@ func TestARestoreOfTheTargetGivesNoNumberAgain(t *testing.T) {
 	after := next(t, s.keeper(1), 1)[0]
 	s.stored = backup
 	must(t, s.keeper(1).HandOver(t.Context()))
-	if last := next(t, Keeper{Target: s}, 1)[0]; after <= given || last <= after {
+	if last := next(t, s.alone(0), 1)[0]; after <= given || last <= after {
 		t.Errorf("%d was followed by %d, and after finish by %d", given, after, last)
+	}
+}
+
+func TestARestoreAfterFinishGivesNoNumberAgain(t *testing.T) {
+	for _, s := range []*sides{newSides(0, 1, math.MaxInt64), newSides(0, -3, math.MinInt64)} {
+		must(t, s.keeper(1).HandOver(t.Context()))
+		backup, running := s.stored, dispenser(t, s.alone(0))
+		given, err := running.Next(t.Context(), "s", 1)
+		must(t, err)
+		s.stored = backup
+		given = append(given, next(t, s.alone(0), 3*leastSpare)...)
+		s.stored = backup
+		more, err := running.Next(t.Context(), "s", 3*leastSpare)
+		must(t, err)
+		given = append(given, more...)
+		if slices.Sort(given); len(slices.Compact(given)) != 6*leastSpare+1 {
+			t.Error("a number was given twice")
+		}
+	}
+}
+
+func TestFinishWithoutTheSourceTakesARestoredCounterPastWhatWasGiven(t *testing.T) {
+	s := newSides(0, 1, math.MaxInt64)
+	must(t, s.keeper(1).Set(t.Context()))
+	backup := s.stored
+	next(t, s.keeper(1), 10)
+	s.stored = backup
+	must(t, s.alone(1).HandOver(t.Context()))
+	if s.stored.Last != s.sequence.Last || s.stored.FinishedBy == "" {
+		t.Errorf("the counter is %+v, and %d were reserved", s.stored, s.sequence.Last)
+	}
+}
+
+func TestOnlySpareNumbersAreGivenWhileTheWitnessIsDown(t *testing.T) {
+	s := newSides(0, 1, math.MaxInt64)
+	must(t, s.keeper(1).HandOver(t.Context()))
+	d := dispenser(t, s.alone(0))
+	_, err := d.Next(t.Context(), "s", 1)
+	must(t, err)
+	s.witnessDown = true
+	_, err = d.Next(t.Context(), "s", leastSpare)
+	must(t, err)
+	if drawn, err := d.Next(t.Context(), "s", 1); !errors.Is(err, errDown) {
+		t.Errorf("got %v, %v", drawn, err)
 	}
 }
 
@@ -206,9 +281,9 @@ func TestASharedSequenceStaysWithTheSource(t *testing.T) {
 		}
 		next(t, s.keeper(1), 1)
 	}
-	for _, k := range []Keeper{s.keeper(1), {Migration: "m", Epoch: 1, Target: s}} {
+	for _, k := range []Keeper{s.keeper(1), s.alone(1)} {
 		must(t, k.HandOver(t.Context()))
-		if drawn, err := dispenser(t, Keeper{Target: s}).Next(t.Context(), "s", 1); !errors.Is(err, side.ErrNoSequence) {
+		if drawn, err := dispenser(t, s.alone(0)).Next(t.Context(), "s", 1); !errors.Is(err, side.ErrNoSequence) {
 			t.Errorf("got %v, %v", drawn, err)
 		}
 	}

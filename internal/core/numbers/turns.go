@@ -13,8 +13,21 @@ import (
 func (k Keeper) Set(ctx context.Context) error { return k.setAll(ctx, false) }
 
 // HandOver has the counters count by themselves. Without a Source, only those can that have been set since the cutover.
-// A sequence that a table of the source shares stays with that table.
-func (k Keeper) HandOver(ctx context.Context) error { return k.setAll(ctx, true) }
+// A sequence that a table of the source shares stays with that table. The others are closed first, unless they repeat their numbers anyway.
+func (k Keeper) HandOver(ctx context.Context) error {
+	if k.Source != nil {
+		sequences, err := k.Source.LastNumbers(ctx)
+		if err == nil {
+			err = k.Source.CloseSequences(ctx, slices.DeleteFunc(sequences, func(c side.Counter) bool { return c.SharedWith != "" || c.Cycles }))
+		}
+		if err != nil {
+			return err
+		}
+	} else if err := k.catchUp(ctx); err != nil {
+		return err
+	}
+	return k.setAll(ctx, true)
+}
 
 // Needed returns the sequences that have been drawn from since the cutover, and that HandOver would leave with a table of the source.
 func (k Keeper) Needed(ctx context.Context) ([]side.Counter, error) {

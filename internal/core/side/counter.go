@@ -17,7 +17,7 @@ type Counter struct {
 	// Last is the furthest number that has been given out or reserved. The next is a Step further, unless that is past End.
 	Last, Step, End int64
 	Cycles          bool
-	// SharedWith names a table that stays on the source and draws from the sequence too, if there is one.
+	// SharedWith names a table that stays on the source and may draw from the sequence too, if there is one.
 	SharedWith string
 	// Spare is what a Draw has taken. It is never stored, or a restore would bring it back.
 	Spare []Run
@@ -38,6 +38,8 @@ type Drawer interface {
 	// Draw takes up to count of a sequence's numbers for good, and returns them as Spare. It takes fewer towards the end, and
 	// none once that is reached. A side that stands by first passes after, if that is set, and the numbers that replay has brought.
 	Draw(ctx context.Context, sequence string, count int64, after *int64) (Counter, error)
+	// CloseSequences has some sequences give no more numbers to anyone. LastNumbers goes on saying how far they had come, which is no less than it has said.
+	CloseSequences(ctx context.Context, sequences []Counter) error
 }
 
 // CounterStore is the part of a Schemaless that keeps counters, under any fence and after finish.

@@ -1,6 +1,7 @@
 package spec
 
 import (
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -29,6 +30,9 @@ var toolShapes = map[string]string{
 
 // toolPatterns is toolTables for the tools that have a schema of their own.
 var toolPatterns = map[string]string{"partman.template_*": "pg_partman", "sqitch.*": "Sqitch"}
+
+// ToolTableNames lists, in lower case, the names that only a schema tool's table has.
+func ToolTableNames() []string { return slices.Collect(maps.Keys(toolTables)) }
 
 // ToolTable is an entry of exclude_tables that leaves a schema tool its table. Tool is empty if it is unsure whether there is one.
 type ToolTable struct{ Entry, Tool string }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/transport"
 	"github.com/tidemark/tidemark/internal/core/api"
+	"github.com/tidemark/tidemark/internal/core/numbers"
 	"github.com/tidemark/tidemark/internal/role/control/drift"
 	"github.com/tidemark/tidemark/internal/role/control/foreign"
 	"github.com/tidemark/tidemark/internal/role/control/kv"
@@ -64,6 +65,7 @@ var endpoints = []endpoint{
 	byLeader(api.Stranded, transport.Operator, strandedWrites, (*stranded.Keeper).Page),
 	byAnyNode(api.GetHistory, transport.Operator, (*Node).history),
 	byAnyNode(api.GetRoute, transport.Node, (*Node).route),
+	byAnyNode(api.NoteNumbers, transport.Node, (*Node).noteNumbers),
 	{name: api.GetPlan.Name, role: transport.Node, handler: func(n *Node) api.Handler { return n.plan }},
 }
 
@@ -156,6 +158,14 @@ func (n *Node) plan(ctx context.Context, _ []byte) ([]byte, error) {
 		return nil, &api.Refusal{Message: err.Error()}
 	}
 	return text, nil
+}
+
+func (n *Node) noteNumbers(ctx context.Context, mark numbers.Mark) (numbers.Mark, error) {
+	heard, err := n.records.NoteNumbers(ctx, mark)
+	if errors.Is(err, kv.ErrUnavailable) {
+		err = n.notLeader()
+	}
+	return heard, err
 }
 
 func (n *Node) history(ctx context.Context, _ api.Nothing) ([]api.Event, error) {

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/base/wire"
+	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/numbers"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -83,7 +84,9 @@ type dispenserKey struct {
 // dispenser returns the one for the latest cutover that the gateway has heard of.
 func (v *view) dispenser(ctx context.Context, target *backend, moved bool) *numbers.Dispenser {
 	g, key := target.gateway, dispenserKey{target: target, moved: moved}
-	keeper := numbers.Keeper{Target: counters{target}}
+	keeper := numbers.Keeper{Target: counters{target}, Witness: func(ctx context.Context, mark numbers.Mark) (numbers.Mark, error) {
+		return api.NoteNumbers.Do(ctx, g.Control, mark)
+	}}
 	if !moved {
 		key.epoch = g.routes.await(ctx, func(routeState) bool { return true }).Attempt
 		keeper.Migration, keeper.Epoch = v.plan.Migration, key.epoch
@@ -95,7 +98,10 @@ func (v *view) dispenser(ctx context.Context, target *backend, moved bool) *numb
 	background := func(refill func(context.Context)) {
 		life, stop := context.WithCancel(target.life)
 		g.running.Go(func() { defer stop(); refill(life) })
-		g.running.Go(func() { defer stop(); g.routes.await(life, func(s routeState) bool { return s.Attempt != key.epoch }) })
+		g.running.Go(func() {
+			defer stop()
+			g.routes.await(life, func(s routeState) bool { return !moved && s.Attempt != key.epoch })
+		})
 	}
 	found, _ := v.dispensers.LoadOrStore(key, &numbers.Dispenser{Keeper: keeper, Go: background})
 	return found.(*numbers.Dispenser)
@@ -148,6 +154,8 @@ func (d drawer) LastNumbers(ctx context.Context) ([]side.Counter, error) {
 func (d drawer) Draw(ctx context.Context, sequence string, count int64, after *int64) (side.Counter, error) {
 	return using(ctx, d.backend, func(s side.Side) (side.Counter, error) { return s.As.Noter.Draw(ctx, sequence, count, after) })
 }
+
+func (drawer) CloseSequences(context.Context, []side.Counter) error { return errors.ErrUnsupported }
 
 // counters is a target's backend as a side.CounterStore.
 type counters struct{ *backend }

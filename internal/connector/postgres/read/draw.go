@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -17,29 +18,62 @@ import (
 	"github.com/tidemark/tidemark/internal/core/numbers"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/core/spec"
 )
 
-// usableSequences takes the migration's tables, and a sequence's name, which is empty for all. It leaves out those that only other tables use.
-// A table that an earlier migration has moved shares none.
+// usableSequences takes the migration's tables, a sequence's name, which is empty for all, the schema tools' tables and the migration.
+// It leaves out those that only other tables use, or that another migration has closed. A table that an earlier migration has moved shares none.
+// Any table that stays may draw by a plain nextval from a sequence that no migrated table is tied to, or that cannot be closed.
 const usableSequences = `
 	WITH planned AS MATERIALIZED (
 		SELECT c.oid FROM unnest($1::text[], $2::text[]) AS t (schema, name)
-		JOIN pg_catalog.pg_namespace n ON nspname = schema::name JOIN pg_catalog.pg_class c ON (relname, relnamespace) = (t.name::name, n.oid))
-	SELECT seqrelid, seqrelid::regclass::text, name, seqincrement, CASE WHEN seqincrement < 0 THEN seqmin ELSE seqmax END, seqcycle, (
-		SELECT coalesce(min(regexp_replace(t.oid::regclass::text, '^public[.]', '')), '') FROM pg_catalog.pg_class t
-		WHERE t.oid = ANY (ARRAY(
-			SELECT adrelid FROM pg_catalog.pg_depend JOIN pg_catalog.pg_attrdef d ON d.oid = objid
-			WHERE (classid, refclassid, refobjid) = ('pg_attrdef'::regclass, 'pg_class'::regclass, seqrelid)
-			UNION ALL SELECT refobjid FROM pg_catalog.pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, seqrelid, 'i')))
-		  AND relkind IN ('r', 'p') AND coalesce(pg_partition_root(t.oid), t.oid) NOT IN (TABLE planned)
-		  AND t.oid NOT IN (` + state.MovedTables + `))
-	FROM pg_catalog.pg_sequence JOIN pg_catalog.pg_class s ON s.oid = seqrelid, regexp_replace(seqrelid::regclass::text, '^public[.]', '') AS name
-	WHERE $3 IN ('', name) AND relpersistence <> 't' AND NOT relnamespace::regnamespace::text ^@ '_tidemark' AND has_schema_privilege(relnamespace, 'USAGE')
-	  AND has_sequence_privilege(seqrelid, 'SELECT') AND has_sequence_privilege(seqrelid, 'USAGE, UPDATE')
-	  AND (NOT EXISTS (SELECT FROM pg_catalog.pg_depend
-	                   WHERE (classid, objid, refclassid) = ('pg_class'::regclass, seqrelid, 'pg_class'::regclass) AND refobjid NOT IN (TABLE planned))
-	       OR EXISTS (SELECT FROM pg_catalog.pg_depend JOIN pg_catalog.pg_attrdef d ON d.oid = objid
-	                  WHERE (classid, refclassid, refobjid) = ('pg_attrdef'::regclass, 'pg_class'::regclass, seqrelid) AND adrelid IN (TABLE planned)))`
+		JOIN pg_catalog.pg_namespace n ON nspname = schema::name JOIN pg_catalog.pg_class c ON (relname, relnamespace) = (t.name::name, n.oid)
+	), staying AS MATERIALIZED (
+		SELECT t.oid, relname, regexp_replace(t.oid::regclass::text, '^public[.]', '') AS name FROM pg_catalog.pg_class t JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+		WHERE relkind IN ('r', 'p') AND nspname !~ '^(pg_|_tidemark|information_schema$)' AND t.oid NOT IN (TABLE planned)
+		  AND coalesce(pg_partition_root(t.oid), t.oid) NOT IN (TABLE planned) AND t.oid NOT IN (` + state.MovedTables + `)
+	), triggered AS MATERIALIZED (
+		SELECT name, regexp_split_to_array(lower(prosrc), '[^\w$]+') AS words
+		FROM staying t JOIN pg_catalog.pg_trigger ON tgrelid = t.oid AND NOT tgisinternal JOIN pg_catalog.pg_proc p ON p.oid = tgfoid
+	)
+	SELECT seqrelid, seqrelid::regclass::text, own.name, seqincrement, last, seqcycle, closed[2]::int8, closable, coalesce(
+		(SELECT min(name) FROM staying WHERE oid = ANY (users)),
+		(SELECT min(name) FROM triggered WHERE lower(s.relname) = ANY (words)),
+		CASE WHEN NOT (closable AND tied) THEN (
+			SELECT min(name) || ', for all that can be told' FROM staying t WHERE lower(t.relname) <> ALL ($4::text[])
+			AND NOT EXISTS (SELECT FROM pg_catalog.pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, t.oid, 'e'))) END, '')
+	FROM pg_catalog.pg_sequence JOIN pg_catalog.pg_class s ON s.oid = seqrelid, LATERAL (
+		SELECT regexp_replace(seqrelid::regclass::text, '^public[.]', '') AS name, CASE WHEN seqincrement < 0 THEN seqmin ELSE seqmax END AS last,
+		       regexp_match(obj_description(seqrelid, 'pg_class'), '` + state.ClosedSequence + `') AS closed,
+		       pg_has_role(relowner, 'USAGE') AND has_sequence_privilege(seqrelid, 'UPDATE') AS closable) AS own, LATERAL (
+		SELECT ARRAY(SELECT refobjid FROM pg_catalog.pg_depend WHERE (classid, objid, refclassid) = ('pg_class'::regclass, seqrelid, 'pg_class'::regclass)) AS owners,
+		       ARRAY(SELECT adrelid FROM pg_catalog.pg_depend JOIN pg_catalog.pg_attrdef d ON d.oid = objid
+		             WHERE (classid, refclassid, refobjid) = ('pg_attrdef'::regclass, 'pg_class'::regclass, seqrelid)
+		             UNION ALL SELECT refobjid FROM pg_catalog.pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, seqrelid, 'i')) AS users
+		WHERE $3 IN ('', own.name) OFFSET 0) AS ties, LATERAL (
+		SELECT EXISTS (SELECT FROM unnest(owners || users) AS t WHERE t IN (TABLE planned)) AS tied) AS plan
+	WHERE $3 IN ('', own.name) AND relpersistence <> 't' AND NOT relnamespace::regnamespace::text ^@ '_tidemark' AND has_schema_privilege(relnamespace, 'USAGE')
+	  AND has_sequence_privilege(seqrelid, 'SELECT') AND has_sequence_privilege(seqrelid, 'USAGE, UPDATE') AND (tied OR owners = '{}')
+	  AND CASE WHEN closed[1] <> $5 THEN pg_sequence_last_value(seqrelid) IS DISTINCT FROM last ELSE true END`
+
+// closeSequence takes a sequence's OID, the migration, and a number that counts as given. The ALTER waits for those who have drawn, and empties their caches.
+// The sequence is left at its end, which stops a superuser too and outlasts any GRANT. Its comment keeps where it stood.
+const closeSequence = `DO $$
+	DECLARE
+		s pg_sequence := (SELECT p FROM pg_sequence p WHERE seqrelid = %d);
+		own text := nullif(regexp_replace(obj_description(s.seqrelid, 'pg_class'), '` + state.ClosedSequence + `', ''), '');
+		way numeric := sign(s.seqincrement::numeric);
+		last numeric;
+	BEGIN
+		SET LOCAL lock_timeout = '200ms';
+		EXECUTE format('ALTER SEQUENCE %%s CACHE %%s', s.seqrelid::regclass, s.seqcache);
+		EXECUTE format('SELECT last_value::numeric - CASE WHEN is_called THEN 0 ELSE $1 END FROM %%s', s.seqrelid::regclass) INTO last USING s.seqincrement;
+		IF own IS NOT DISTINCT FROM obj_description(s.seqrelid, 'pg_class') OR last <> (CASE WHEN way < 0 THEN s.seqmin ELSE s.seqmax END) THEN
+			EXECUTE format('COMMENT ON SEQUENCE %%s IS %%L', s.seqrelid::regclass,
+				concat_ws(E'\n', own, format('Tidemark''s migration %s closed this at %%s.', way * greatest(way * last, way * %d))));
+			PERFORM setval(s.seqrelid, CASE WHEN way < 0 THEN s.seqmin ELSE s.seqmax END);
+		END IF;
+	END $$;`
 
 // passGoal takes a sequence, a number to pass or null, and the step at which the fence must stand. Numbers that only a repair has brought wait for the operator's word.
 const passGoal = `
@@ -55,18 +89,24 @@ const drawRuns = `
 	FROM (SELECT place, nextval($1::oid) AS number FROM (SELECT generate_series(1, $2::int8)) AS places (place) OFFSET 0) AS drawn
 	GROUP BY number - place * $3::int8::numeric ORDER BY min(place)`
 
+// closedAtOnce share a commit.
+const closedAtOnce = 100
+
 type sequence struct {
 	side.Counter
 	oid uint32
 	sql string
+	// closedAt is the last number that it gave, if it is closed.
+	closedAt *int64
+	closable bool
 }
 
 // sequences returns the usable one of a name, or all, as they stand.
 func (s *Reader) sequences(ctx context.Context, name string) ([]sequence, error) {
 	schemas, tables := catalog.SplitNames(record.Names(record.Apart(s.Config.Tables)))
-	rows, _ := s.Pools.Control.Query(ctx, usableSequences, schemas, tables, name)
+	rows, _ := s.Pools.Control.Query(ctx, usableSequences, schemas, tables, name, spec.ToolTableNames(), s.Config.Migration)
 	found, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (q sequence, err error) {
-		err = row.Scan(&q.oid, &q.sql, &q.Sequence, &q.Step, &q.End, &q.Cycles, &q.SharedWith)
+		err = row.Scan(&q.oid, &q.sql, &q.Sequence, &q.Step, &q.End, &q.Cycles, &q.closedAt, &q.closable, &q.SharedWith)
 		return q, err
 	})
 	if err != nil || len(found) == 0 {
@@ -83,6 +123,11 @@ func (s *Reader) sequences(ctx context.Context, name string) ([]sequence, error)
 			q.Last, err = strconv.ParseInt(string(row[0]), 10, 64)
 			if before := q.Last - q.Step; string(row[1]) == "f" && before < q.Last == (q.Step > 0) {
 				q.Last = before
+			}
+			if q.Last != q.End {
+				q.closedAt = nil
+			} else if q.closedAt != nil {
+				q.Last = *q.closedAt
 			}
 		}
 		return err
@@ -113,6 +158,29 @@ func (s *Reader) LastNumbers(ctx context.Context) ([]side.Counter, error) {
 	return counters, nil
 }
 
+// CloseSequences implements side.Drawer. It leaves open one whose owner's rights it lacks, which no table of the source is left to use.
+func (s *Reader) CloseSequences(ctx context.Context, counters []side.Counter) error {
+	lasts := map[string]*int64{}
+	for _, c := range counters {
+		lasts[c.Sequence] = &c.Last
+	}
+	found, err := s.sequences(ctx, "")
+	found = slices.DeleteFunc(found, func(q sequence) bool { return q.closedAt != nil || !q.closable || lasts[q.Sequence] == nil })
+	for some := range slices.Chunk(found, closedAtOnce) {
+		var statements strings.Builder
+		for _, q := range some {
+			fmt.Fprintf(&statements, closeSequence, q.oid, s.Config.Migration, *lasts[q.Sequence])
+		}
+		if err == nil {
+			_, err = s.Pools.Control.Exec(ctx, statements.String())
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("close the sequences: %w", state.Translate(err))
+	}
+	return nil
+}
+
 // Draw implements side.Drawer.
 func (s *Reader) Draw(ctx context.Context, name string, count int64, after *int64) (side.Counter, error) {
 	found, err := s.sequences(ctx, name)
@@ -126,6 +194,9 @@ func (s *Reader) Draw(ctx context.Context, name string, count int64, after *int6
 		return side.Counter{}, cmp.Or(state.Translate(err), side.ErrNoSequence)
 	}
 	q := found[0]
+	if q.closedAt != nil {
+		return side.Counter{}, fmt.Errorf("%w: the sequence is being left to its counter", side.ErrUnavailable)
+	}
 	if left := numbers.Left(q.Counter); !q.Cycles {
 		count = int64(min(uint64(count), left, max(1, left/numbers.ShareOfRest)))
 	}

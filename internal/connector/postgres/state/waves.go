@@ -20,6 +20,9 @@ const MovedTables = `
 		WHERE proname = 'guard' AND pronamespace::regnamespace::text ^@ '_tidemark' AND prosrc ~ 'is fenced'
 		  AND NOT EXISTS (SELECT FROM pg_catalog.pg_class WHERE (relname, relnamespace) = ('unlogged_changes', pronamespace)))`
 
+// ClosedSequence matches, within an SQL string, the end of the comment on a sequence that a migration has closed. It captures the migration and the last number.
+const ClosedSequence = `\n?Tidemark''s migration (\w+) closed this at (-?\d+)[.]$`
+
 // setAsideFinished frees the schema's name if it holds another migration that has finished.
 // That one's guards refer to their functions by number, so its tables stay closed throughout.
 func (s State) setAsideFinished(ctx context.Context) error {

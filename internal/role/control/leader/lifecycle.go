@@ -191,6 +191,7 @@ func (l *Leader) afterEnd(ctx context.Context, state *plan.State) error {
 	}
 	err = leftSidePace.Until(ctx, func() (bool, error) { return l.Warden.Discharge(ctx, state, p, state.Live.Other()) == nil, nil })
 	if err == nil {
+		l.closeLeftSequences(ctx, state, p)
 		_, err = l.term.Apply(ctx, migration.Retired{Migration: state.Migration})
 	}
 	return err

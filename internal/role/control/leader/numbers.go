@@ -3,6 +3,7 @@ package leader
 import (
 	"context"
 	"fmt"
+	"log/slog"
 
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/numbers"
@@ -27,6 +28,18 @@ func (l *Leader) handOverCounters(ctx context.Context, state *plan.State, p *pla
 	return l.handOver(ctx, state, p, false)
 }
 
+// closeLeftSequences is for a source that has come back after a finish without it.
+func (l *Leader) closeLeftSequences(ctx context.Context, state *plan.State, p *plan.Plan) {
+	if state.Live != side.Target || p.File.Source.BuiltIn() || p.File.Target.BuiltIn() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, endTimeout)
+	defer cancel()
+	if err := l.handOver(ctx, state, p, true); err != nil {
+		slog.Warn("could not close the source's sequences", "error", err)
+	}
+}
+
 // refuseSharedSequences keeps finish from ending the numbers that the application draws. A counter that went on would give those of a table that stays.
 func refuseSharedSequences(ctx context.Context, now schedule.Situation) error {
 	source, target := now.Sides.Source.As.Noter, now.Sides.Target.As.Schemaless
@@ -37,7 +50,8 @@ func refuseSharedSequences(ctx context.Context, now schedule.Situation) error {
 	if len(needed) == 0 {
 		return err
 	}
-	refusal := &api.Refusal{Message: "cannot finish while the application draws from a sequence that a table outside the migration shares; give that table a sequence of its own, in a range that the other will not reach"}
+	refusal := &api.Refusal{Message: "cannot finish while the application draws from a sequence that a table outside the migration may share; " +
+		"give that table a sequence of its own, in a range that the other will not reach, or if only migrated tables use it, make it OWNED BY one of their columns"}
 	for _, c := range needed {
 		refusal.Reasons = append(refusal.Reasons, fmt.Sprintf("%s also numbers %s", c.Sequence, c.SharedWith))
 	}
@@ -45,7 +59,7 @@ func refuseSharedSequences(ctx context.Context, now schedule.Situation) error {
 }
 
 func (l *Leader) handOver(ctx context.Context, state *plan.State, p *plan.Plan, withSource bool) error {
-	keeper := numbers.Keeper{Migration: state.Migration, Epoch: state.Epoch}
+	keeper := numbers.Keeper{Migration: state.Migration, Epoch: state.Epoch, Witness: l.term.NoteNumbers}
 	if withSource {
 		source, err := l.term.Open(ctx, p.Config(side.Source))
 		if err != nil {

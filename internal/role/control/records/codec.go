@@ -7,6 +7,7 @@
 //	leader, pulse  the control node that leads, and its sign of life
 //	turn/KIND      rewritten before progress, marks or drift are, which voids any earlier write
 //	attendance/A   the sign of life of the control node at address A
+//	numbers/M/S    numbers.Mark: how far the gateways have taken the sequence S of the migration M
 //	event/N        the record of who did what, newest first
 //	suspect/N      a batch of keys that await their lanes' verdict
 //	drift/T\0K     the verdict on a mismatched key K of table T

@@ -205,5 +205,6 @@ BEGIN
     END LOOP;
     PERFORM _tidemark.change_grants(false, ARRAY(SELECT g FROM _tidemark.grants g WHERE _tidemark.right_lacked(object) IS NULL));
     PERFORM _tidemark.drop_gates();
+    PERFORM _tidemark.reopen_sequences(id) FROM _tidemark.migration WHERE step = 6;
     DELETE FROM _tidemark.grants;
 END $$;

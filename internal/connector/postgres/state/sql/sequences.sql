@@ -228,3 +228,17 @@ BEGIN
     END LOOP;
     DELETE FROM _tidemark.sequence_marks WHERE relation = t;
 END $$;
+
+-- Puts the sequences that a migration's finish has closed back where they stood.
+CREATE OR REPLACE FUNCTION _tidemark.reopen_sequences(migration_id text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE s record;
+BEGIN
+    FOR s IN
+        SELECT seqrelid::regclass AS name, seqmin, seqmax, nullif(part[1], '') AS own, part[2]::int8 AS last FROM pg_sequence,
+        regexp_match(obj_description(seqrelid, 'pg_class'), '^(.*?)\n?Tidemark''s migration ' || migration_id || ' closed this at (-?\d+)[.]$') AS part
+        WHERE part IS NOT NULL
+    LOOP
+        EXECUTE format('COMMENT ON SEQUENCE %s IS %L', s.name, s.own);
+        PERFORM setval(s.name, least(greatest(s.last, s.seqmin), s.seqmax), s.last BETWEEN s.seqmin AND s.seqmax) WHERE _tidemark.last_value(s.name) IN (s.seqmin, s.seqmax);
+    END LOOP;
+END $$;
