@@ -210,10 +210,11 @@ func TestAKeyInTwoReadingsLosesNoPartialChange(t *testing.T) {
 		p.Put(1, 2)
 		l, log := landPages(p, 1), ownBehind(t, p)
 		time.Sleep(time.Minute)
+		p.Put(2, 1) // The first reading is written after this.
 		p.Put(1, 3)
 		l.noteAgain(1)
 		time.Sleep(time.Minute)
-		log.give(2)
+		log.give(3)
 		if left, given := l.count(); left > 0 || given != 2 || p.Value(p.Target, 1) != 3 {
 			t.Errorf("%d of %d notes are left, and the target has %v", left, given, p.Target.Entries(p.Table))
 		}
