@@ -41,7 +41,7 @@ Twelve seeds each. Noise is the standard deviation of the logarithm of a tick's 
 ## On real processes
 
 On 35 machines with a target that was the limit, the brake cost nothing that could be measured. On one machine it comes on and stays on, probably because the target's loads
-and the source's commits share a disk. [The manual](../docs/throttle.md#figures) has both.
+and the source's commits share a disk. [The manual](figures-of-the-throttle.md) has both.
 
 **It failed on a busy PostgreSQL.** With 18,000 calls a second on 4 cores, one run copied a million rows in 21 s, hardly slower than a light source, and p99 grew by
 1,063% / 578%. The start of 8 MiB/s was already most of full speed for 110-byte rows. The likely reason that no trial showed harm is that the server stayed full through

@@ -18,7 +18,7 @@ Our guess was that this would be enough. It was 1.5 to 2 times too short, with 3
 | 100 tables, 837,000 rows | 5.2 | 10.6 | 131, 132 | 86, 84 |
 
 Less the 1.6 s of an empty migration, the ratios are 1.4, 1.5 and 1.7. We did not find out where that goes. Loads in transactions and the gates' barriers are likely.
-The estimate now adds 1.6 s and multiplies by 1.5. Three further schemas, run once after that, are in docs/rehearsal.md: the worst was 1.33 times off. The one table that was large enough to be staged was overestimated, as its plain inserts would suggest.
+The estimate now adds 1.6 s and multiplies by 1.5. Three further schemas, run once after that, are in [the figures](figures-postgresql-to-mongodb.md#a-rehearsals-estimates): the worst was 1.33 times off. The one table that was large enough to be staged was overestimated, as its plain inserts would suggest.
 
 **What it misses.** Every run was under 20 s and fitted the cache. The shard key's index is not in the size on disk. We meant to read that size from `$collStats`, but expected it to lag until a checkpoint, and did not try.
 

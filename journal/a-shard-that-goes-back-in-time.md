@@ -46,7 +46,7 @@ A replica that fails the check passes the barrier and looks again, since it may 
 
 ## What is left
 
-Which store a mark belongs to is [a decision of its own](store-identity.md). The marks in etcd trail by about a second. [The guarantees](../docs/guarantees.md#a-live-side-that-loses-data) list what that leaves unseen.
+Which store a mark belongs to is [a decision of its own](store-identity.md). The marks in etcd trail by about a second. [The guarantees](../internal/core/witness/doc.go) list what that leaves unseen.
 
 ## A test that passed for the wrong reason
 

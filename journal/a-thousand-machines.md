@@ -59,7 +59,7 @@ A round to hundreds of one-core nodes at the peak takes 50 to 130 ms. A write th
 ## Every run of the climb
 
 Each was run once, with one replica and the throttle off. The hosts' speed varied: the same 25 machines' job took 186 s on one day and 75 s on the next, so only runs of one day compare.
-[The manual](../docs/scaling.md) has the machines and the commands.
+[The manual](figures-on-many-machines.md) has the machines and the commands.
 
 ![Verified rows a second against machines](scaling.svg)
 
@@ -97,7 +97,7 @@ With rows of 15 KB:
 
 Wide rows at a tenth of the peak overloaded 100 machines after the cutover, and a write waited 3 s in the rollback.
 
-[`bench/machine`](../docs/benchmarks.md#a-clusters-links-and-disks) gives these, in MB/s for one node of 1 core. The network is a tunnel that runs on the nodes' own cores,
+[`bench/machine`](../bench/machine/main.go) gives these, in MB/s for one node of 1 core. The network is a tunnel that runs on the nodes' own cores,
 and takes over half of a worker's CPU in a copy.
 
 | | 25, first day | 25, second day | 1,000, second day |

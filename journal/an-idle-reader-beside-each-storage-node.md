@@ -37,7 +37,7 @@ four or five short rounds and the brake taken out. Growth is of reads / writes a
 | Reader that yields, all nodes in one session | +52 / +58% | 94 |
 | Held to 30 MB/s: in the node; the reader that yields | +23 / +32%; +21 / +31% | 29 |
 
-The last row should be no worse than the bold one, so that was in part luck. [A longer run](../docs/throttle.md#figures), with the brake,
+The last row should be no worse than the bold one, so that was in part luck. [A longer run](figures-of-the-throttle.md), with the brake,
 had +42 / +45% at 37 MB/s. So the reader's gain over slices in the node is not established.
 
 - **The idle class alone was the wrong guess.** A stand-in that only scanned had cost 15% at 187 MB/s. But `up` gives each node a session, and Linux

@@ -1,7 +1,7 @@
 # The baseline
 
 `baseline` is commit `ff6c3e6ed78c`, the first whose code does the whole main job. It has no throttle, and no README yet. Later versions are
-measured against it; [the current figures](../docs/performance.md) have the comparison.
+measured against it; [the current figures](figures-of-the-built-in-engines.md) have the comparison.
 
 ```sh
 tidemark bench migrate --rows 20000000 --workers 8 --source-nodes 4 --target-shards 4 --kill-workers 1 --scan

@@ -35,6 +35,6 @@ So the further call costs nothing that shows. It has not been timed on many mach
 
 ## On 129 machines
 
-Credit, and workers that read the files, had been timed only on one machine. [Four runs](../docs/scaling.md#with-default-settings-and-three-replicas) with 17 shards of three replicas on one core each
+Credit, and workers that read the files, had been timed only on one machine. [Four runs](figures-on-many-machines.md#with-default-settings-and-three-replicas) with 17 shards of three replicas on one core each
 showed no cliff past 16 shards or 16 workers, and no gain in the copy either: 48 and 37 s, against 39 s for v0.2.0 with its throttle. The busiest shards' cores were full, so the target was probably the limit for both.
 Only the sweep was faster, at 16 and 17 s against 29. Writes waited 2 to 5 times as long at a switch as with v0.2.0, whose traffic has no transfers. We did not separate the transfers' part in that from the code's.

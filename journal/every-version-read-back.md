@@ -23,7 +23,7 @@ A lane's read can be wrong in one way: another owner has moved the lane. So a mi
 batch has committed from the same cursor. That costs nothing until there is a mismatch. A row that the standby refused
 is left to its own blocker. The simulator and the fault drill treat any other wrong version as a broken promise.
 
-The drill can fail: see [the manual](../docs/proof.md#false-reports). But a build that only ignored the changes since a verdict's read passed
+The drill can fail: see [the manual](figures-of-the-proof.md#false-reports). But a build that only ignored the changes since a verdict's read passed
 two minutes of it, probably because few hot keys come to trial there. The simulator and the unit tests catch that one.
 
 The record is durable before the batch that destroys the evidence. After a crash the new owner is shown the changes up to
@@ -57,4 +57,4 @@ clears a version needs no such proof, since it found the very value. So the firs
 
 At first a switch did not wait for these reads at all, and the batch that reached its fence went unchecked for what it replaced.
 A reading of this entry (by a model) listed that, and `TestTheBatchThatReachesAFenceIsCheckedForWhatItReplaces` showed it: a bad write was overwritten, and left no record.
-A lane's reads now get 100 ms of the pause. A slower one is still cut short, since the pause has a limit and the key ends right. [The manual](../docs/proof.md#what-the-proof-cannot-see) says so.
+A lane's reads now get 100 ms of the pause. A slower one is still cut short, since the pause has a limit and the key ends right. [The manual](../docs/guarantees.md#what-the-proof-cannot-see) says so.

@@ -2,7 +2,7 @@
 
 The manual keeps the latest figure of each kind. These are the comparisons with earlier builds, and the goals of that time. Their machines and commands are on the pages that the headings name.
 
-## [The built-in engines](../docs/performance.md)
+## [The built-in engines](figures-of-the-built-in-engines.md)
 
 "Now" is commit `32c491c`. `baseline` is `ff6c3e6`, which has no throttle. The two ran in turn.
 
@@ -58,7 +58,7 @@ Every pause of the three runs at the peak:
 | 2 | 52 54 51 67 56 **102** 64 47 46 48 45 52 54 64 45 49 61 73 38 82 | 25, 34 | 24, 41 |
 | 3 | 294 **407** 348 103 86 75 65 127 89 102 84 84 68 135 72 80 72 94 93 120 | 43, 71 | 26, 60 |
 
-## [PostgreSQL to MongoDB](../docs/performance-postgres-mongodb.md)
+## [PostgreSQL to MongoDB](figures-postgresql-to-mongodb.md)
 
 | Figure | Tidemark | Against | Goal |
 |---|---|---|---|
@@ -98,14 +98,14 @@ Each figure is the median of its runs. "Before" is commit 45c2524, whose transac
 | Tidemark | 135, 161, 160 |
 | Before | 18, 20, 20 |
 
-## [The throttle](../docs/throttle.md#figures)
+## [The throttle](figures-of-the-throttle.md)
 
 On 35 machines, on one, and on one with three replicas:
 
 | | To a verified cutover, s | p99 before `start` and until ready, ms |
 |---|---|---|
 | **Default settings** | **49** | 44 to 42 / 50 to 47 |
-| The same, with [sums](../docs/proof.md) in every first sweep | 59; 63 | 73 to 81 / 62 to 59; 33 to 34 / 34 to 37 |
+| The same, with [sums](../internal/core/verify/doc.go) in every first sweep | 59; 63 | 73 to 81 / 62 to 59; 33 to 34 / 34 to 37 |
 | v0.2.0, throttle off | 66; 48 | 65 to 59 / 67 to 65; 35 to 42 / 38 to 47 |
 | v0.2.0, default settings | 96 | 48 to 45 / 49 to 48 |
 
@@ -119,7 +119,7 @@ On 35 machines, on one, and on one with three replicas:
 | **Default settings** | **42; 33; 36** | **28 / 75; 48 / 84; 37 / 100** |
 | v0.2.0, default settings | 75; 73; 73 | 0 / 23; 10 / 43; 8 / 38 |
 
-## [On 129 machines](../docs/scaling.md)
+## [On 129 machines](figures-on-many-machines.md)
 
 | Rows of 300 B | 129 machines | 129, v0.2.0, with no transfers |
 |---|---|---|
@@ -135,7 +135,7 @@ On 35 machines, on one, and on one with three replicas:
 
 ## Other shapes
 
-One run each of `cc15c7f`, with the command and traffic of [the built-in engines' page](../docs/performance.md#start-to-verified-cutover), on 18 cores of a shared machine (load average 27 to 105).
+One run each of `cc15c7f`, with the command and traffic of [the built-in engines' page](figures-of-the-built-in-engines.md#start-to-verified-cutover), on 18 cores of a shared machine (load average 27 to 105).
 
 | Case | To cutover, s | Copy | Largest worker, MiB |
 |---|---|---|---|

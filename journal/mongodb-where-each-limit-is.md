@@ -1,7 +1,7 @@
 # On eight shards the limits are the servers and the tool's link, so lanes stay on one worker
 
 Every figure against dsync was short of its goal, and nobody knew which resource ran out. We sampled each machine's processes every 2 s, and timed each stage of the workers, on eight shards of three members.
-[The manual](../docs/performance-postgres-mongodb.md) has the machines and the final figures. Three clusters of that layout differed by up to a third, so each comparison here is within one of them.
+[The manual](figures-postgresql-to-mongodb.md) has the machines and the final figures. Three clusters of that layout differed by up to a third, so each comparison here is within one of them.
 
 | Figure | What was full | What was not |
 |---|---|---|

@@ -1,6 +1,6 @@
 # The figures from one machine no longer stand for the product
 
-These runs had a replica set of one member and the throttle off. The real target is sharded and replicated, so [the manual](../docs/performance-postgres-mongodb.md) now measures that.
+These runs had a replica set of one member and the throttle off. The real target is sharded and replicated, so [the manual](figures-postgresql-to-mongodb.md) now measures that.
 They are kept because other entries rest on them, and because only they have the servers' CPU and the other shapes of data.
 
 | Figure, median of three runs | Tidemark | Against | Goal |
@@ -72,7 +72,7 @@ and the CPU that the same work took fell with it, so compare within a round.
 | dsync | 34, 61, 95 | 3.6, 3.3, 3.0 | 45 | 9.3 | 126 |
 | `pg_recvlogical` into `/dev/null` | 33, 43, 38 | 3.7, 4.7, 7.3 | 14 | 26 | |
 
-Tidemark's runs kept about 15 of the 18 cores busy, 11 of them in MongoDB. It reads such a backlog through [four temporary slots](../docs/postgres.md#a-backlog).
+Tidemark's runs kept about 15 of the 18 cores busy, 11 of them in MongoDB. It reads such a backlog through [four temporary slots](postgres-backlog-in-windows.md).
 
 ## Lag
 

@@ -44,7 +44,7 @@ Each of these failed only on the full layout, where the round trip grows with th
 | 208 KiB, resting by the bytes read | Lag p99 0.34 and 0.57 s on one cluster, and 2.0 s on the next. When the link slowed for a moment, every read looked small, so the reader rested while it was behind |
 | 208 KiB, resting by the time sent | Kept up for 50 s. The round trip then grew, the window carried only 30 MB/s, and it fell behind |
 | 640 KiB, rests of up to 40 ms | Lag p99 1.3 s. Most of each burst fitted the open window, so the sender was back at 0.9 cores |
-| **416 KiB, rests of up to 70 ms** | The sender has 0.75 cores, and [keeps up with the peak](../docs/performance-postgres-mongodb.md#the-peak) |
+| **416 KiB, rests of up to 70 ms** | The sender has 0.75 cores, and [keeps up with the peak](figures-postgresql-to-mongodb.md#the-peak) |
 
 **Once behind, it never came back.** From 128 MiB behind the reader took up windows through SQL. Each window reads again from its slot's restart point, which under this load was 1 to 1.7 GB back.
 A round took 10 s and all of the server's free cores, and left more than 128 MiB for the next. The lag stayed between 10 and 30 s for five minutes, and the application's own rate fell to 71,000.

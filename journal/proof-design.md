@@ -113,4 +113,4 @@ after 0.53 s. The first try reported nothing for a minute: its trigger was on
 
 That covered one direction of one pair. The test now runs a worker with the bug
 planted between its lanes and the standby, which covers all four.
-The figures are in [the docs](../docs/proof.md#figures).
+The figures are in [the docs](figures-of-the-proof.md).

@@ -1,6 +1,6 @@
 # What stands between the built-in engines and their speed goals
 
-The goal was a third of the baseline's time. [The result](../docs/performance.md) is 43% of it, for 38% of its CPU: 12.6 µs a row, traffic included.
+The goal was a third of the baseline's time. [The result](figures-of-the-built-in-engines.md) is 43% of it, for 38% of its CPU: 12.6 µs a row, traffic included.
 
 ## Where the time goes
 

@@ -1,6 +1,6 @@
 # The peak, the pause and the backlog
 
-[The figures](../docs/performance.md#at-the-peak) meet the backlog's goals and miss the pause's. Unless it says otherwise, a number here is one run on a
+[The figures](figures-of-the-built-in-engines.md#at-the-peak) meet the backlog's goals and miss the pause's. Unless it says otherwise, a number here is one run on a
 32-core virtual machine that ran nothing else, on a shared host. The changes were not timed one by one.
 
 ## A generator that can offer the peak

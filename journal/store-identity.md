@@ -51,4 +51,4 @@ No call carries anything more. A gateway asks a row store who it is once for eac
 ## What stays open
 
 A write of the last second can be lost in silence if its gateway dies too, and a gateway that is cut off can serve a restored shard. Closing the first puts etcd in the path of every write.
-Closing the second stops every gateway whenever the control nodes are down. [The guarantees](../docs/guarantees.md#a-live-side-that-loses-data) list both.
+Closing the second stops every gateway whenever the control nodes are down. [The guarantees](../internal/core/witness/doc.go) list both.

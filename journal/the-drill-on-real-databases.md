@@ -111,7 +111,7 @@ The short drill in the test suite meets both misses by chance. Leaving the fault
 
 ## The runs at `26a432a`
 
-Each ran once, on a virtual machine of 8 cores. [The manual](../docs/guarantees.md#results) has the figures. The records were checked again after the bound of 20 s, which turned seed 538 from a pass into a failure.
+Each ran once, on a virtual machine of 8 cores. [The manual](the-drills-of-earlier-releases.md) has the figures. The records were checked again after the bound of 20 s, which turned seed 538 from a pass into a failure.
 
 - No check of an answer failed, in 315 faults and 138 switches on the real pair, or 336 faults and 64 switches on the built-in engines.
 - Three of 39 freezes of the config primary in a switch held payments, for 8, 14 and 24 s. All three were in a rollback under way, of which there were 19. The twin waited 8, 9 and 23 s meanwhile.

@@ -33,7 +33,7 @@ These are all the faults under which a payment waited for over 5 s:
 
 | Fault | Longest wait | Within 5 s of the databases' own failover |
 |---|---|---|
-| The config servers' primary frozen in a switch | 24 s | **No, in 3 of 39.** See [the step that needs that primary](../docs/mongodb.md#the-config-servers-in-a-switch) |
+| The config servers' primary frozen in a switch | 24 s | **No, in 3 of 39.** See [the step that needs that primary](../docs/known-issues.md#a-stall) |
 | A shard's primary frozen while MongoDB is live, in a switch or outside one | 35 s, until it woke | **Not shown, in 3 of 12.** A transaction stayed prepared all that time, as an application's can with no Tidemark, and those runs did not record whose it was. The other nine took at most 14.4 s |
 | The config servers' primary frozen outside a switch, once | 26 s | Yes. The twin waited as long |
 | A shard's secondary frozen as a rollback began, once | 14 s | Yes. The twin waited 13 s. When it happened again, the other secondary had been copying from the frozen one |
@@ -69,4 +69,4 @@ Other tests filled it during the last four rows.
 | gateway-0, pause | 104456 | 0 | 2261.0 ms | 3440.6 ms | 3506.2 ms | 2.66 s | 7.99 s |
 
 The goal is lag under 1 s within 5 s, at the design's peak of 480,000 calls a second. **That is not shown.** At a quarter of it, 15 of 16 losses met the goal, and the paused
-gateway did not. At half, with a load average of up to 99, 8 of 16 did. That machine did not carry the peak with three replicas even with no node lost. [With one replica](../docs/performance.md#at-the-peak) an idle one does.
+gateway did not. At half, with a load average of up to 99, 8 of 16 did. That machine did not carry the peak with three replicas even with no node lost. [With one replica](figures-of-the-built-in-engines.md#at-the-peak) an idle one does.

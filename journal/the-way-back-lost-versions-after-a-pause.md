@@ -4,7 +4,7 @@
 
 **How it showed.** With a sharded MongoDB live, replay was paused for longer than the shards keep snapshots. A table with `every_version` then halted as lost history, and `recopy` brought only each row's latest version.
 
-**Cause.** A change within a value, or to a date, needs its document. Post-images [can keep a shard from starting](../docs/mongodb.md#a-shard-that-does-not-start), so it came from a snapshot.
+**Cause.** A change within a value, or to a date, needs its document. Post-images [can keep a shard from starting](../docs/mongodb.md#sharded-clusters), so it came from a snapshot.
 
 **Fix.** The standby has each row as replay has left it. Where the snapshot is gone, the reader waits until the lanes have applied what it has given, reads the rows there, and applies the events to them.
 A row's last version still comes from MongoDB, so a fault in the standby's row does not outlast the backlog.

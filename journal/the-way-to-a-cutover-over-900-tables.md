@@ -39,7 +39,7 @@ Only the old UUID stops a late replacement, and the first leader's command keeps
 
 ## Figures
 
-These are single runs on a VM of 32 cores, with default settings. The cores waited for the host's for 437 s in the first and 1 s in the second, which also has [a new throttle](../docs/throttle.md). So they do not say what each change gains, except in `start` and `cutover`.
+These are single runs on a VM of 32 cores, with default settings. The cores waited for the host's for 437 s in the first and 1 s in the second, which also has [a new throttle](../docs/limits.md#the-throttle). So they do not say what each change gains, except in `start` and `cutover`.
 
 | Seconds | 9e6c6175 | 57bc2b6c, or nearly |
 |---|---|---|

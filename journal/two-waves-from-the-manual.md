@@ -8,7 +8,7 @@ The parts of a long migration had been tested one by one. This trial ran them to
 |---|---|
 | Schema | Synapse's full schema 72 (Element), fetched for the trial and not in this repository. It has 138 tables and no partitions, so one partitioned table was added for each wave |
 | Rows | 500 generated rows a table, 67,000 in all. Six tables refused the generated values |
-| Source | PostgreSQL 18.6, with the [stand-ins for RDS's roles](../docs/postgres.md#managed-services) |
+| Source | PostgreSQL 18.6, with the [stand-ins for RDS's roles](../docs/postgres.md#privileges) |
 | Target | MongoDB 8.3.7, two shards of three members, with `fence: gateway` and only [Atlas's built-in roles](../docs/mongodb.md#managed-services) |
 | Left out | `users.password_hash` |
 | Writes | One client inserted, updated and deleted through pgx or MongoDB's Go driver, as `/v1/route` said. It passed over tables with foreign keys, checks or other types than text, integers and booleans. Around a rollback it sent updates through the gateway, since that fence stops no plain driver |

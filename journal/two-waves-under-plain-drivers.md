@@ -9,7 +9,7 @@ This one kept six writers on plain drivers throughout. A model that had written 
 |---|---|
 | Schema | Lago's `db/structure.sql` (getlago/lago-api at `1b1c24a`), fetched for the trial and not in this repository. It has 137 tables. `pg_partman` was left out, `enriched_events` got the key that `check` advised, `versions` got two more columns, and three views that stood in the way of a widening were dropped |
 | Rows | 47,000 generated ones, in every table, with their foreign keys and checks |
-| Source | PostgreSQL 18, with the [stand-ins for RDS's roles](../docs/postgres.md#managed-services) |
+| Source | PostgreSQL 18, with the [stand-ins for RDS's roles](../docs/postgres.md#privileges) |
 | Target | MongoDB 8.3, two shards of three members. Once with `fence: gateway` and only [Atlas's built-in roles](../docs/mongodb.md#managed-services), and once with the default fence |
 | Waves | 7 tables, which are rolled back, cut over again and finished. Then 130, which are rolled back. Foreign keys allow no even split |
 | Left out | `customers.tax_identification_number` |

@@ -16,7 +16,7 @@ It is in `replay`, so the way back has it too.
 
 ## Measured
 
-One shard of three members, since such a table stays whole. Thousands of changes a second from a backlog, in the order run. [The manual](../docs/performance-postgres-mongodb.md) has the machines.
+One shard of three members, since such a table stays whole. Thousands of changes a second from a backlog, in the order run. [The manual](figures-postgresql-to-mongodb.md) has the machines.
 
 | | No value changes hands | Two rows swap once in 300 changes | Cutover's pause, 1 M rows |
 |---|---|---|---|

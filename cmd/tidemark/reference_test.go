@@ -56,7 +56,7 @@ func reference(command *cobra.Command) (text string) {
 	}
 	for _, child := range command.Commands() {
 		if child.Name() == "bench" || child.Name() == "load" {
-			text += fmt.Sprintf("\n## %s\n\n%s. See [benchmarks](benchmarks.md), and `--help` for the flags.\n", child.Name(), child.Short)
+			text += fmt.Sprintf("\n## %s\n\n%s. See [performance](performance.md#measuring-your-own), and `--help` for the flags.\n", child.Name(), child.Short)
 		} else {
 			text += reference(child)
 		}

@@ -55,7 +55,7 @@ type execProbe struct{ Exec struct{ Command []string } }
 func helm(t *testing.T, args ...string) (string, error) {
 	prereq.Programs(t, "helm")
 	values := filepath.Join(t.TempDir(), "values.yaml")
-	must(t, os.WriteFile(values, []byte(blockWith(t, "kubernetes.md", "yaml", "image:")), 0o600))
+	must(t, os.WriteFile(values, []byte(blockWith(t, "deployment.md", "yaml", "image:")), 0o600))
 	output, err := exec.Command("helm", append(args, chart, "--values", values)...).CombinedOutput()
 	return string(output), err
 }

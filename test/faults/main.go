@@ -1,13 +1,3 @@
-// Command faults tests Tidemark's promises on real processes, under load and
-// faults, and checks a record of all that the application saw.
-//
-//	go run ./test/faults run                  clusters in namespaces, with a seeded nemesis
-//	go run ./test/faults databases            the same on PostgreSQL and a sharded MongoDB, with their faults
-//	go run ./test/faults upgrade -earlier X   a migration that the program X begins, and this one ends
-//	go run ./test/faults loss                 lag and latency while each role loses a node
-//	go run ./test/faults layout HOST...       a cluster for separate machines, as JSON
-//	go run ./test/faults drive CLUSTER.json   load and switches there, while something else makes the faults
-//	go run ./test/faults check RECORD...      check records again
 package main
 
 import (

@@ -1,9 +1,3 @@
-// Package rowstore connects to the built-in row store, as a migration's source
-// and as the gateway's store outside a migration.
-//
-// Writes and fences go to the primary. A read asks the primary only for its
-// position, in a call shared with other reads, and then reads from the storage
-// nodes at or after it. A Store may be used from many goroutines.
 package rowstore
 
 import (

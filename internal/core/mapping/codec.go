@@ -1,14 +1,3 @@
-// Package mapping turns rows into BSON documents and back, without loss.
-//
-// Apply decides where each column goes and records that in the table. A Codec
-// works from the mapped table alone, and may be used from many goroutines. Its
-// methods append to a buffer, whose spare capacity they may use as scratch.
-//
-// A document is _id and then each column's field, in column order, with nulls
-// written out unless the table omits them. Two kinds of companion field hold what BSON's own type cannot,
-// and only when there is something to hold: NAME__us beside a date that was
-// cut to milliseconds, and NAME__exact for a key column that _id holds
-// normalised. docs/mapping.md has the form of every type.
 package mapping
 
 import (

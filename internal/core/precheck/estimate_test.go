@@ -8,7 +8,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// The times are those of docs/throttle.md's narrow rows.
+// The times are those of the narrow rows in journal/figures-of-the-throttle.md.
 func TestTheForecastAllowsForABusySource(t *testing.T) {
 	for _, test := range []struct {
 		busy            bool

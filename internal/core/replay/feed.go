@@ -1,13 +1,3 @@
-// Package replay carries one side's stream to the other side, in either
-// direction.
-//
-// A Feed reads a stream, or a slice of it, in one goroutine and deals its
-// changes out to lanes. Each lane has a goroutine and a bounded queue. It takes
-// all that has queued, coalesces it, and commits it together with its cursor.
-// The receiving side takes a batch only if it starts from the stored cursor, so
-// it does not matter how many processes believe that they own a lane.
-// Lanes wait for each other only when their rows collide on a unique value: see meeting.
-// A shard that is slow or down delays no other's lanes: see part, spill and Outlaster.
 package replay
 
 import (

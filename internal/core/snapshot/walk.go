@@ -1,9 +1,3 @@
-// Package snapshot reads ranges chunk by chunk, and copies them between
-// watermarks.
-//
-// A Walk scans its range in one goroutine and handles several chunks at once,
-// which hides the wait for the high watermark. Its progress moves only past
-// chunks that are done along with all before them.
 package snapshot
 
 import (

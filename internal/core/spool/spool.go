@@ -1,12 +1,3 @@
-// Package spool keeps a live target's log on the source, so that the source can be opened on whole transactions when the target is lost.
-//
-// Every change has a stamp, which its whole transaction shares, and a stream's horizon says that nothing stamped up to it is still to
-// come. The least horizon that the source has stored is the cut. A feed reads through a Log, which stores each stretch first, holds the
-// lanes at the first change stamped above the cut, and trims what they have passed. So whatever transaction the lanes have begun, the
-// spool has the rest of it, and Drain can apply that with nothing but the source.
-//
-// Two readings of a log may differ, as when the plan has changed between them. So each Log stores its own, from the slowest lane on.
-// The reading before it counts until it has come as far, and only then do its lanes move.
 package spool
 
 import (

@@ -1,9 +1,3 @@
-// Package switchover changes the live side. Cutover and rollback are the same.
-//
-// An attempt has two halves. Fence leaves both sides closed and equal, and may
-// fail or be abandoned at any point. CarryOut opens one of them, as the
-// attempt's single decision says; any process may run it, at any time, any
-// number of times. Both act on all shards at once.
 package switchover
 
 import (

@@ -1,11 +1,3 @@
-// Package verify proves that the standby holds what the live side does.
-//
-// Three things look for suspects: the sweep, which reads both sides afresh; a
-// Follower, which reads back every version that its lane wrote; and a Watch, which
-// reads the standby's own log for writes that were not Tidemark's. None of them
-// can tell drift from a write in flight. Only the key's lane can, because it
-// alone knows exactly which changes the standby has: its Follower gives the
-// verdict, and makes the repair.
 package verify
 
 import (

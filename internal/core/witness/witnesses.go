@@ -1,6 +1,3 @@
-// Package witness remembers how far each shard of a store has come, and refuses one that has gone back in time.
-//
-// Each process has its own Witnesses, and trades what they know with the control plane. All of it is safe for concurrent use.
 package witness
 
 import (

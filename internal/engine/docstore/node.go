@@ -1,9 +1,3 @@
-// Package docstore is the built-in document store: schemaless BSON documents in
-// hash-sharded raft groups of 1 or 3 replicas. It knows no mapping.
-//
-// A node is one replica of one shard. It keeps the raft log in Dir/log and the
-// state in Dir/data. Package shard has the state machine and the stored layout,
-// and package docstorepb the protocol.
 package docstore
 
 import (

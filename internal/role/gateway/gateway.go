@@ -1,19 +1,3 @@
-// Package gateway serves the application's transactions from whichever side is
-// live, over HTTP/JSON and over package wire's binary form.
-//
-// Safety never rests on what a gateway knows. It sends each transaction to the
-// side that it takes to be live, and that side's fence decides. A transaction
-// that a fence refuses is held while one probe at a time looks for a side that
-// serves, so a switch ends for the application as soon as the new side opens,
-// with or without word from the control plane. A write is sent again only after
-// a refusal that proves that nothing was applied.
-//
-// A transaction belongs to one place at a time, and so needs no lock:
-//
-//	submit ─► dispatch ─► a backend's batcher ─► settle ─► finish
-//	            ▲  └─► a question's batcher ──┐     │
-//	            ├─────────────────────────────┘     │
-//	            └────────────── hold ◄──────────────┘
 package gateway
 
 import (

@@ -1,8 +1,3 @@
-// Package bench runs a migration from end to end under the ledger's traffic,
-// times it, and checks it. The demo and the benchmarks are its scenarios.
-//
-// A Cluster and an Operator know nothing of the ledger, so they serve any pair
-// of databases. Each value is for one goroutine.
 package bench
 
 import (

@@ -1,5 +1,3 @@
-// Package fence keeps the application from a MongoDB that is not live. No one means of MongoDB's does that, so it works
-// the users' roles and the write block together. It knows nothing of replay, the copy or the gateway.
 package fence
 
 import (

@@ -1,5 +1,3 @@
-// Package replay makes a migration's writes to MongoDB: replay's batches, the copy's loads and wipes, and the claims
-// that keep a rule across shards. Each is a transaction under a guard.
 package replay
 
 import (

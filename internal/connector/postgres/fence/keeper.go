@@ -1,5 +1,3 @@
-// Package fence keeps a closed PostgreSQL closed, its standbys too, and finds what could get around the fence.
-// The fence itself is in the database: see package state.
 package fence
 
 import (

@@ -1,5 +1,3 @@
-// Package replay makes the way back's writes to PostgreSQL, each batch in one transaction with its cursor.
-// It keeps up the sequences, and checks the foreign keys that those writes pass by.
 package replay
 
 import (

@@ -102,7 +102,7 @@ func (s *Store) CheckStandby(ctx context.Context) []side.Problem {
 	return []side.Problem{problem}
 }
 
-// What a primary pays, as docs/postgres.md has measured it.
+// What a primary pays, as measured in journal/figures-postgresql-to-mongodb.md.
 const (
 	scanningCost = "about 6 s of a core for each million rows"
 	decodingCost = "about 8% of a core for each 1,000 commits a second"

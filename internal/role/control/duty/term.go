@@ -1,9 +1,3 @@
-// Package duty is what the leader's duties share: the open sides, the term's
-// records and board, and the ways to repeat, wait and report.
-//
-// Each duty is a goroutine that lives as long as the term. A leader that has
-// been replaced without knowing it can do no harm: its decisions are
-// compare-and-sets, and the sides refuse its late commands.
 package duty
 
 import (

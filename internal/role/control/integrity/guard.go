@@ -1,9 +1,3 @@
-// Package integrity watches for harm that no log shows: damaged bytes or indexes, and a log that is about to fill its side's disk.
-//
-//	scrub, damage, lost_rows   the search for damage, and what is done about it
-//	audit                      rows that an index no longer finds
-//	claims                     filling them in, keeping them up behind replay, and checking them
-//	retention                  the cap on each side's retained log
 package integrity
 
 import (

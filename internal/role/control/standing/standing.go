@@ -1,8 +1,3 @@
-// Package standing judges what the sides show of themselves against the control nodes' record: whether a
-// store or the record has gone back in time, and which fence must move. It does no I/O.
-//
-// Evidence costs calls, and may wait for a side that is down, so Decide asks for it a little at a time.
-// Its caller, package warden, reads the probes that a verdict Needs and decides again, until it needs none.
 package standing
 
 import (

@@ -1,10 +1,10 @@
-# Performance: PostgreSQL to MongoDB
+# Figures from PostgreSQL to MongoDB, up to v0.6.0 and just after
 
 The target has eight shards of three members, each on its own machine. Tidemark has its default settings.
 
-The journal says [where each limit is](../journal/mongodb-where-each-limit-is.md), and has the designs tried for [shards](../journal/mongodb-one-shard-for-each-transaction.md),
-[unique values](../journal/unique-values-on-many-lanes.md), [the sweep](../journal/mongodb-sweep-in-one-pass.md), [the way back](../journal/mongodb-way-back-by-shard.md), [the stream](../journal/postgres-a-shut-window.md) and [the backlog](../journal/postgres-backlog-in-windows.md).
-It also has [older figures from one machine](../journal/peer-figures-on-one-machine.md), with 900 tables, 1 MB rows and other keys.
+The journal says [where each limit is](mongodb-where-each-limit-is.md), and has the designs tried for [shards](mongodb-one-shard-for-each-transaction.md),
+[unique values](unique-values-on-many-lanes.md), [the sweep](mongodb-sweep-in-one-pass.md), [the way back](mongodb-way-back-by-shard.md), [the stream](postgres-a-shut-window.md) and [the backlog](postgres-backlog-in-windows.md).
+It also has [older figures from one machine](peer-figures-on-one-machine.md), with 900 tables, 1 MB rows and other keys.
 
 ## The whole job over 900 tables
 
@@ -30,7 +30,7 @@ The faults were a shard's primary and a worker, killed together in the copy and 
 - The goals of 1 s for the lag's p99 and for both pauses are missed at 20,000 too. The runs do not show that production's p99 stays within 10%.
 - The verified rate is 41 MB/s, a quarter of what the standby's link allows. At that rate 48 TB of such narrow rows takes 14 days. Twelve hours would need about 220 such shards, if the rate grew in step with them.
 
-[The journal](../journal/where-the-time-goes.md) shows where the time goes. The sections from [Conditions](#conditions) on are of earlier builds, and mostly of one table.
+[The journal](where-the-time-goes.md) shows where the time goes. The sections from [Conditions](#conditions) on are of earlier builds, and mostly of one table.
 
 ## Running it
 
@@ -97,11 +97,11 @@ The tool is paused while 2 M single-row updates commit, 30% of them on 10 keys. 
 | dsync, one run | 35 | 57 |
 | Plain replaces from memory, with no read back | 244 | |
 
-Tidemark reads such a backlog through [four temporary slots](postgres.md#a-backlog).
+Tidemark reads such a backlog through [four temporary slots](postgres-backlog-in-windows.md).
 
 ## A unique index
 
-The table has three secondary indexes, and one is unique. It therefore [stays whole](sharding.md), and these runs had a single shard of three members with 8 cores each.
+The table has three secondary indexes, and one is unique. It therefore [stays whole](../docs/mapping.md#sharding), and these runs had a single shard of three members with 8 cores each.
 
 | Thousands a second | Copy of 800,000 rows, with the indexes | Backlog of 200,000 | Backlog of 100,000, with two rows swapping values once in 300 |
 |---|---|---|---|
@@ -179,3 +179,39 @@ go test ./test/realdb -v -run ThroughSwitches/three -switches 5 -other-tables 89
 
 A transaction that inserts some rows, and then one that updates them all beside a sweep, took the largest worker to 385 MiB at 300,000 rows,
 446 MiB at 2 M and 443 MiB at 5 M, where the whole test took 180 s on 32 cores. A worker keeps its heap within 400 MiB. These are single runs of `go test ./test/realdb -v -run HugeTransaction -huge-rows N`.
+
+## What the primary pays
+
+| Primary about 65% busy, default settings | Tidemark's sessions, of one core | The whole machine | Growth of p99: reads, writes | Ready after |
+|---|---|---|---|---|
+| With a standby, 8 rounds | 2.9% | +1.6% | -10% (-20 to +1), -6% (-16 to +7) | 35 s (28 to 45) |
+| With a standby, 3 earlier rounds | 3.0% | +4.3% | +42% (+12 to +102), +45% (+10 to +103) | 39 s (32 to 45) |
+| With a standby and the throttle off, 3 rounds | 2.7% | +3.9% | +14% (-5 to +33), +18% (-3 to +46) | 41 s (28 to 49) |
+| Alone, 3 rounds | 20% | +11% | +55% (+42 to +67), +49% (+35 to +56) | One of three within 40 s |
+
+These are from [`tidemark bench slowdown`](../internal/tool/bench/doc.go), against no migration at all. PostgreSQL 18 and its standby had a 4-core virtual machine each, 2 ms apart,
+under 11,000 statements a second from pgbench, a sixth of them writes. The table had 500,000 rows of 300 B. The target, two shards of three members on 12 cores, set the pace.
+The hosts were shared, and the control differed from itself by up to 18%, so the runs do not show whether p99 stays within 10% with a standby. Alone, it did not, though those runs began with [the brake](figures-of-the-throttle.md#postgresql) off.
+
+A lone primary pays about 6 s of a core for each million such rows that are copied and proved, and 8% of a core for each 1,000 commits a second.
+The start costs it about 0.4 s of a core, with or without a standby. While PostgreSQL is live, the fence adds this to a statement on one row (`BenchmarkGuards`):
+
+| | Read | Write |
+|---|---|---|
+| Prepared | Nothing | 1.5 µs |
+| Planned each time | 2.1 µs | 3.4 µs |
+
+Those leave out the row trigger that stops subscriptions, for which the server fetches each updated or deleted row once more. Updates of 100 rows [run about a quarter slower](what-the-fixes-cost.md#with-the-later-fixes).
+
+## A rehearsal's estimates
+
+`rehearse` times the making of the collections, the copy, the indexes and a sweep, scales each table's part by its rows, and allows half as much again for what a migration does beside. The time is for workers like this machine, with no throttle and no writes.
+A sample fits MongoDB's cache, so expect more for indexes that do not. The size on disk is computed by compressing some of the documents.
+
+These compare `rehearse --sample-mib 16` with the time from `start` to ready under `max_slowdown: off`. Each is one run, with everything on five or six cores of a busy machine. No large migration has been compared.
+
+| Schema | Seconds: estimated, found | Documents, MiB | Disk, MiB |
+|---|---|---|---|
+| 1.5 M narrow rows with a composite key | 17.0, 14.1 | 110, 110 | 99, 91 |
+| 120,000 rows of 1.5 kB with a text key | 6.1, 6.9 | 170, 171 | 165, 192 |
+| Three tables of 620,000 rows, on two shards | 7.3, 9.7 | 72, 73 | 59, 77 |

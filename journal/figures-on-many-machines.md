@@ -1,4 +1,4 @@
-# Scaling and sizing
+# Figures of the built-in engines on 25 to 1,000 machines, up to v0.6.0
 
 These figures are of the built-in engines on separate virtual machines, with 900 uneven tables. Each is from one run, on shared hosts whose speed varies by over twice from day to day.
 
@@ -55,8 +55,8 @@ These runs had one replica, **the throttle off** and no transfers between accoun
 | Start to verified cutover, s | 23 | 163 |
 | Copied and verified, GB/s | 0.58 | 4.4 |
 
-Among 1,000 machines each did a third as much as among 25. The network is a tunnel that runs on the machines' own cores, and [its bare rate](benchmarks.md#a-clusters-links-and-disks) fell to 44%, with 53 senders.
-Lag reached 14 s in the sweep, and the proof was 28 s old after the cutover. [The causes](../journal/a-thousand-machines.md) have been mended, but not tried again at that size.
+Among 1,000 machines each did a third as much as among 25. The network is a tunnel that runs on the machines' own cores, and [its bare rate](../bench/machine/main.go) fell to 44%, with 53 senders.
+Lag reached 14 s in the sweep, and the proof was 28 s old after the cutover. [The causes](a-thousand-machines.md) have been mended, but not tried again at that size.
 
 On 250 machines, killing 6 of the 63 workers in mid-copy cost 0.3% of the time. On 100 with three replicas, the control leader, the primary and a shard's leader were each killed
 in a cutover and in a rollback, and no write waited over 1.6 s.
@@ -65,8 +65,8 @@ in a cutover and in a rollback, and no write waited over 1.6 s.
 
 Storage nodes, shards and workers have 1 core and 4 GiB, but on 1,000 machines the last storage node has 4 cores.
 Gateways have 4 cores, which they share with a load generator, and the primary and the control node 8.
-Every node has [`GODEBUG=schedtrace=2000000000`](document-store.md), and storage nodes `--cache-bytes 134217728`.
-Each gateway's machine runs [one share of the traffic](benchmarks.md#on-several-machines):
+Every node has [`GODEBUG=schedtrace=2000000000`](../docs/deployment.md#the-built-in-engines), and storage nodes `--cache-bytes 134217728`.
+Each gateway's machine runs [one share of the traffic](../internal/tool/bench/doc.go):
 
 ```sh
 tidemark bench migrate $CLUSTER --rows 3100000000 --shares 118 --share 0 --writes 1356 --reads 6780 --switches 2 --hold 8s --drift --max-slowdown off --transfer-fraction 0
@@ -79,13 +79,13 @@ Latencies and pauses are those of share 0. A share that ends while the planted d
 
 - **The slowest shard paces the copy and the sweep,** since every chunk goes to every shard. Give all shards like machines.
 - **A byte costs more among hundreds of shards.** A shard's part of a chunk is then 80 KB, where it is 300 KB among seven.
-- **Reads take about 100 ms** with hundreds of one-core nodes at the peak, because [gateways gather them](gateway.md) into fewer calls.
+- **Reads take about 100 ms** with hundreds of one-core nodes at the peak, because [gateways gather them](../docs/gateway.md) into fewer calls.
 - **One table's appends all fall on one storage node.** The ledger's largest table makes about 1,500 a second at the peak.
 - **A switch waits for the slowest shard,** once in each of its rounds.
 
 ## Sizing
 
-Divide the rows by the seconds that you have, and take the first size that reaches that rate. The times are projections from [the slowest run](../journal/a-thousand-machines.md#every-run-of-the-climb) at each size.
+Divide the rows by the seconds that you have, and take the first size that reaches that rate. The times are projections from [the slowest run](a-thousand-machines.md#every-run-of-the-climb) at each size.
 
 | Machines | Verified rows a second | 100 M rows | 1 billion | 3.1 billion | Writes a second, as run |
 |---|---|---|---|---|---|
@@ -97,14 +97,14 @@ Divide the rows by the seconds that you have, and take the first size that reach
 | For | Allow |
 |---|---|
 | Wide rows | 4.4 to 9 MB/s for each machine. 48 TB on 1,000 machines is a projected 3 hours, if their disks hold it |
-| The default throttle | [Many times as long](throttle.md) on a source with nothing to spare |
+| The default throttle | [Many times as long](../docs/limits.md#the-throttle) on a source with nothing to spare |
 | Three replicas | Three machines for each storage group and each shard |
 | Storage nodes, shards and workers | Cores as 4 to 4 to 3 for narrow rows, and 3 to 4 to 4 for wide ones |
 | Gateways | One core for each 2,000 reads and writes a second, with hundreds of nodes behind them |
 | The primary | 8 cores at 80,000 writes a second, which kept it 58% busy. It took in 23 MB/s and sent 77 |
 | Control nodes | 2 cores for 25 machines, and 8 from 250 |
-| Damage that no log shows | [The scrub's nodes and budget](proof.md#at-48-tb) |
+| Damage that no log shows | [The scrub's nodes and budget](figures-of-the-proof.md#at-48-tb) |
 
-**With one primary,** as in PostgreSQL, the databases set the pace, and more workers do not add to it. At [the rates measured](performance-postgres-mongodb.md)
+**With one primary,** as in PostgreSQL, the databases set the pace, and more workers do not add to it. At [the rates measured](figures-postgresql-to-mongodb.md)
 on eight shards, copying 1 billion narrow rows takes about an hour, and each TB of wide rows about 3 hours; the sweep comes after that.
-[Standbys](postgres.md) can take the reads of the copy. The one log carries 80,000 writes a second, and has to be kept for as long as replay is behind.
+[Standbys](../docs/postgres.md) can take the reads of the copy. The one log carries 80,000 writes a second, and has to be kept for as long as replay is behind.

@@ -1,0 +1,20 @@
+// Package replay makes a migration's writes to MongoDB: replay's batches, the copy's loads and wipes, and the claims
+// that keep a rule across shards. Each is a transaction under a guard.
+//
+// # Staged tables
+//
+// A large table's rows go by plain inserts into a collection named _tidemark.staged.…, while its lanes only note the
+// keys that change. The table lands when that collection is renamed to its own, which makes every late load fail. Each
+// lane then reads its noted keys again, and writes the rows once it has passed that read, merged with the changes
+// since.
+//
+// # Claims
+//
+// The copy and replay write receipts and no claims, so that each of their transactions stays on one shard. The shards
+// fill the claims in after the copy. From then on each batch lists its rows, and the leader makes their claims a moment
+// later, the last of them in a cutover's pause. So they are complete when MongoDB opens.
+//
+// The validator requires a receipt, which stops a writer that knows nothing of claims, and an empty timestamp. MongoDB
+// fills that in on every insert and replacement, which stops a document that is written back whole with receipts that
+// may be out of date.
+package replay

@@ -1,0 +1,21 @@
+// Package snapshot reads ranges chunk by chunk, and copies them between
+// watermarks.
+//
+// A Walk scans its range in one goroutine and handles several chunks at once,
+// which hides the wait for the high watermark. Its progress moves only past
+// chunks that are done along with all before them.
+//
+// # The copy
+//
+// Replay starts first and runs throughout, so there is no long snapshot and no table lock. Package jobs sees these
+// steps through, for a whole migration, for one table again, or for a shard that has lost data:
+//
+//  1. Every lane takes up the copy's generation. The tables are wiped, and their gates, which admit loads, are opened.
+//  2. The source waits until all that it has logged is visible. That is the low watermark of every chunk.
+//  3. Workers read chunks, and hold each shard's part until replay has passed the chunk's high watermark there.
+//  4. The shard loads a row only if replay has not written its key. While the gate is open, a replayed delete leaves a
+//     marker, and an update that lacks some columns leaves a stub that the load completes.
+//  5. The gates close, the markers go, and the indexes are built.
+//
+// A large table on MongoDB is staged in place of step 4, as that connector's package replay describes.
+package snapshot
