@@ -159,7 +159,6 @@ Two things went wrong, and both rested on a guess about the table's own collecti
 - The gate still waits for every lane to pass its latest read, which the hold has made needless.
 - Drills killed and froze leaders, workers, routers and primaries around the inserts, the renames and the re-reads, and ended with every value equal.
 - The staging collection is closed as `_tidemark` is, by its name and the write block. An administrator's write there is not on the record of foreign writes. The sweep finds it as drift, unless a re-read has replaced it.
-- `recopy` and `leave` compare no table in its first copy, staged or not. A `recopy` that names no table then also drops a staging collection that cannot land.
 - Until a table lands, the target has only the keys of its changes. If the source loses those, no copy has them.
 - The model follows one key and one lane. It lacks restores, the way back, and several shards in one rename.
 - A table notes from the start of the copy, though its scan may begin hours later. Noting only the ranges whose scan has begun would halve the re-read.

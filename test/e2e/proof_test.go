@@ -175,6 +175,26 @@ func TestTheCapHoldsTheCopyAndStatusSaysWhy(t *testing.T) {
 	}
 }
 
+func TestRecopyKeepsARowOfAnUnfinishedCopyThatTheSourceLost(t *testing.T) {
+	r := startFilled(t, 20_000, "max_rate: 5kB\n")
+	clitest.Eventually(t, "the first row", func() bool {
+		rows, _ := r.Run("engine", "dump", "--url", r.Target, "--table", "accounts")
+		return r.Status().Copy.Rows > 0 && strings.Contains(rows, `"balance":1}`)
+	})
+	if phase := r.Status().Phase; phase != api.Copying {
+		t.Fatalf("the copy was meant to be slow, and the phase is %s", phase)
+	}
+	r.Must("pause") // no scrub runs
+	r.tamper(side.Source, 1, nil, "--silent")
+	r.Must("recopy")
+	r.Must("throttle", "--max-rate", "0")
+	r.Must("resume")
+	clitest.Eventually(t, "the new copy", func() bool { return r.Status().Copy.Rows >= 20_000 })
+	if kept := r.Must("kept"); strings.Count(kept, `"balance"`) != 1 || !strings.Contains(kept, `{"id":1,"balance":1}`) {
+		t.Errorf("kept %.400s", kept)
+	}
+}
+
 // outgrowTheLog pauses the migration and writes until it lets go of the log.
 func (r *proofRig) outgrowTheLog(write func()) {
 	r.Ready()

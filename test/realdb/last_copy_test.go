@@ -1,6 +1,7 @@
 package realdb
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -152,4 +153,44 @@ func TestRecopyTakesTheApplicationsDeletionsOfRowsWithExcludedValues(t *testing.
 	m.startWorkers()
 	m.rollback()
 	m.wantRows("TABLE login", "(2,2,kept)")
+}
+
+func TestRowsOfAnUnfinishedCopyAreComparedBeforeTheyGo(t *testing.T) {
+	const direct = `
+		CREATE TABLE %[1]s (id bigint PRIMARY KEY, bal bigint, note text);
+		ALTER TABLE %[1]s ALTER note SET STORAGE EXTERNAL;
+		INSERT INTO %[1]s SELECT g, 0, repeat('z', 9000) FROM generate_series(1, 1000) g;`
+	m := prepare(t, setup{file: "max_rate: 200kB\n", schema: stagedTable("staged") + stagedTable("staged_leaver") + fmt.Sprintf(direct, "direct") + fmt.Sprintf(direct, "direct_leaver")})
+	m.startStaged("staged", "staged_leaver")
+	var want []string
+	for _, table := range []string{"direct", "direct_leaver", "staged", "staged_leaver"} {
+		var loaded []bson.Raw
+		clitest.Eventually(t, "three rows of "+table, func() bool {
+			if loaded = m.find(table, bson.M{}); strings.HasPrefix(table, "staged") {
+				for _, staging := range m.collectionsLike("staged") {
+					loaded = append(loaded, m.find(staging, bson.M{"old": table})...)
+				}
+			}
+			return len(loaded) >= 3
+		})
+		id := func(i int) int64 { return loaded[i].Lookup("_id").Int64() }
+		// Nothing is kept of what the application changes, whether it has been loaded or not.
+		m.sql(fmt.Sprintf("DELETE FROM %[1]s WHERE id = %d; UPDATE %[1]s SET bal = 1 WHERE id NOT IN (%[3]d, %d) AND id NOT BETWEEN 10 AND 990", table, id(0), id(1), id(2)))
+		m.unlogged(fmt.Sprintf("DELETE FROM %[1]s WHERE id = %d; UPDATE %[1]s SET bal = 9 WHERE id = %[3]d", table, id(1), id(2)))
+		want = append(want, fmt.Sprintf(`target %s {"id":%d`, table, id(1)), fmt.Sprintf(`target %s {"id":%d`, table, id(2)))
+	}
+	m.cli.Must("leave", "direct_leaver", "staged_leaver")
+	m.leftOut = append(m.leftOut, "direct_leaver", "staged_leaver")
+	m.cli.Must("recopy", "direct", "staged")
+	m.unthrottle()
+	m.settle()
+	var got []string
+	for _, row := range m.kept() {
+		key, _, _ := strings.Cut(row, ",")
+		got = append(got, key)
+	}
+	if slices.Sort(got); !slices.Equal(got, slices.Sorted(slices.Values(want))) {
+		t.Errorf("kept %d rows, %.400s, want %s", len(got), strings.Join(got, " "), want)
+	}
+	m.prove()
 }

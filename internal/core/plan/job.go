@@ -52,6 +52,8 @@ type Job struct {
 	// Spare has the tables whose rows on the standby are kept, before the job overwrites them, if the live side has others.
 	// A Reset passes it on.
 	Spare map[string]Scrutiny `json:"spare,omitempty"`
+	// Wiped says that a Copy has emptied its tables, so that all they have now came from the live side as it is defined now.
+	Wiped bool `json:"wiped,omitempty"`
 	// Excluded is a Reset's.
 	Excluded ExcludedChoice `json:"excluded,omitzero"`
 	// Numbers is a Reset's.

@@ -28,6 +28,8 @@ type Entry struct {
 	Null bool
 	// Stored is such a document as JSON, unless only keys were asked for.
 	Stored string
+	// Stub, where a side can tell, is the partial row that is stored until a load completes it.
+	Stub *record.Row
 }
 
 // Unreadable returns the entry, less its key, of a document that is no row for a cause.

@@ -20,6 +20,8 @@ type Stager interface {
 	Notes(ctx context.Context, lane Lane, t *record.Table, after string, most int) (Notes, error)
 	// BoundNotes lands those of the tables that have more notes than their placement allows. Their copy goes on.
 	BoundNotes(ctx context.Context, tables []*record.Table) error
+	// NotesDue counts the notes of a table that has landed.
+	NotesDue(ctx context.Context, t *record.Table) (int64, error)
 	// Land lands each of the tables that still can.
 	Land(ctx context.Context, tables []*record.Table) error
 }

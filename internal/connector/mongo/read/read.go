@@ -148,7 +148,7 @@ func (r *reader) read(document bson.Raw, expect record.Row) side.Entry {
 		if h := documents.HoldingOf(document); h.Marker() {
 			return side.Entry{}
 		} else if h.Marked {
-			return side.Entry{Problem: stubProblem}
+			return side.Entry{Problem: stubProblem, Stub: new(h.Stub)}
 		}
 	}
 	if r.keysOnly {

@@ -227,6 +227,15 @@ func (s *Receiver) BoundNotes(ctx context.Context, tables []*record.Table) error
 	return s.land(ctx, tables, due)
 }
 
+// NotesDue implements side.Stager.
+func (s *Receiver) NotesDue(ctx context.Context, t *record.Table) (int64, error) {
+	staged, err := s.stagingsOf(ctx, []*record.Table{t}, func(g store.Staging) bool { return g.Stage == store.Landed })
+	if err != nil || len(staged) == 0 {
+		return 0, err
+	}
+	return s.countNotes(ctx, staged[0])
+}
+
 // Land implements side.Stager.
 func (s *Receiver) Land(ctx context.Context, tables []*record.Table) error {
 	renamed, err := s.RenameStaged(ctx, tables)

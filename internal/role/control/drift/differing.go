@@ -5,10 +5,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/replay"
@@ -23,6 +25,8 @@ const (
 	comparedBytes = 4 << 20
 	// replayWait is how long replay is given to show that a difference is only a write in flight.
 	replayWait = 5 * time.Second
+	// rereadWait is how long the lanes are given to take any of a staged table's notes.
+	rereadWait = 15 * time.Second
 )
 
 // Pace admits a step that reads about pieceBytes, and returns how many it has read.
@@ -51,7 +55,10 @@ type place struct {
 func (k *Keeper) KeepDiffering(ctx context.Context, now schedule.Situation, t *record.Table, scrutiny plan.Scrutiny, pace Pace, mark *Bookmark) error {
 	keep, err := k.beginKeeping(ctx, now, true)
 	if err == nil {
-		err = k.Land(ctx, now, t)
+		err = k.land(ctx, now, t)
+	}
+	if err == nil {
+		err = awaitRereads(ctx, now, t)
 	}
 	if err != nil {
 		return err
@@ -76,6 +83,22 @@ func (k *Keeper) KeepDiffering(ctx context.Context, now schedule.Situation, t *r
 		err = cmp.Or(err, failure)
 	}
 	return cmp.Or(err, keep.announce(ctx), c.last.refusal(t))
+}
+
+// awaitRereads waits while the lanes bring a staged table's rows up to date. Those that they leave are kept, which takes room but loses nothing.
+func awaitRereads(ctx context.Context, now schedule.Situation, t *record.Table) error {
+	stager := now.Direction.Standby.As.Arranger
+	if stager == nil || now.Sides.Placement.Staged[t.Name] == 0 || !now.State.Working() || now.State.Tables[t.Name].Halt != nil {
+		return nil
+	}
+	least, fell := int64(math.MaxInt64), time.Now()
+	return retry.Fixed(duty.Tick).Until(ctx, func() (bool, error) {
+		due, err := stager.NotesDue(ctx, t)
+		if due < least {
+			least, fell = due, time.Now()
+		}
+		return due == 0 || time.Since(fell) > rereadWait, err
+	})
 }
 
 func (c *comparison) step(ctx context.Context, r side.Range, maxBytes int) (chunk side.Chunk, read int64, err error) {
@@ -105,10 +128,36 @@ func (c *comparison) step(ctx context.Context, r side.Range, maxBytes int) (chun
 	for _, entry := range chunk.Entries {
 		read += int64(len(entry.Row))
 	}
+	if err == nil {
+		doubted, err = c.withoutTrueStubs(ctx, doubted)
+	}
 	if err == nil && len(doubted) > 0 {
 		err = c.keepStill(ctx, doubted)
 	}
 	return chunk, read + liveBytes.Load(), err
+}
+
+// withoutTrueStubs leaves out the partial rows of an unfinished copy whose every value the live side has too.
+func (c *comparison) withoutTrueStubs(ctx context.Context, rows []side.Entry) (rest []side.Entry, _ error) {
+	var stubs []side.Entry
+	request := side.LookupRequest{Table: c.table}
+	for _, row := range rows {
+		if row.Stub == nil {
+			rest = append(rest, row)
+		} else {
+			stubs, request.Keys = append(stubs, row), append(request.Keys, row.Key)
+		}
+	}
+	if len(stubs) == 0 {
+		return rest, nil
+	}
+	live, err := lookUp(ctx, c.now.Direction.Live, request)
+	for i, whole := range live {
+		if !record.Matches(*stubs[i].Stub, whole.Row) {
+			rest = append(rest, stubs[i])
+		}
+	}
+	return rest, err
 }
 
 // keepStill keeps those of some rows that replay has left as they were, once it has caught up.

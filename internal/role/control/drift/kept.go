@@ -90,7 +90,7 @@ func (k *Keeper) KeepDrifted(ctx context.Context, now schedule.Situation, wanted
 
 // KeepTable keeps all the standby's rows of a small table, or fails having kept none.
 func (k *Keeper) KeepTable(ctx context.Context, now schedule.Situation, t *record.Table) error {
-	if err := k.Land(ctx, now, t); err != nil {
+	if err := k.land(ctx, now, t); err != nil {
 		return err
 	}
 	var entries []side.Entry
@@ -116,8 +116,8 @@ func (k *Keeper) KeepTable(ctx context.Context, now schedule.Situation, t *recor
 	return cmp.Or(keep.store(ctx), keep.announce(ctx))
 }
 
-// Land has the standby's scans show a table's staged rows, or else puts on record where they are kept.
-func (k *Keeper) Land(ctx context.Context, now schedule.Situation, t *record.Table) error {
+// land has the standby's scans show a table's staged rows, or else puts on record where they are kept.
+func (k *Keeper) land(ctx context.Context, now schedule.Situation, t *record.Table) error {
 	kept, err := now.Direction.Standby.LandOrKeep(ctx, false, t)
 	if err == nil && len(kept) > 0 {
 		text := fmt.Sprintf("the rows loaded of table %q cannot be compared, and are kept in %q", t.Name, kept)

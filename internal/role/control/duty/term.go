@@ -127,6 +127,19 @@ func (t *Term) Decide(ctx context.Context, now schedule.Situation, event migrati
 	return err
 }
 
+// NoteWipes records the wipe of each copy whose tasks are queued, which an earlier release did not.
+func (t *Term) NoteWipes(ctx context.Context) error {
+	state := t.Latest()
+	for _, job := range state.Jobs {
+		if job.Kind == plan.Copy && !job.Wiped && t.Board.Planned(job.ID) {
+			if _, err := t.Apply(ctx, migration.During{Migration: state.Migration, Event: migration.CopyWiped{ID: job.ID}}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // Blame decides what to do about a shard that has lost data or log.
 func (t *Term) Blame(ctx context.Context, now schedule.Situation, fault schedule.Fault) error {
 	return t.Decide(ctx, now, migration.ShardFaulted{Fault: fault.Fault, Generation: fault.Generation, Job: fault.Job, Moved: now.Sides.HasMoved()})

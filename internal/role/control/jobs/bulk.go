@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark/tidemark/internal/role/control/cut"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/integrity"
+	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 	"github.com/tidemark/tidemark/internal/role/control/schema"
 )
@@ -60,9 +61,15 @@ func (r *Runner) copy(ctx context.Context, now schedule.Situation, job plan.Job,
 		if err := moveGatesOf(ctx, now, job, first, side.GateWiped, side.GateOpen); err != nil {
 			return err
 		}
+		if err := r.term.Decide(ctx, now, migration.CopyWiped{ID: job.ID}); err != nil {
+			return err
+		}
 		// Whatever replay applied without leaving markers is then in every chunk.
 		return settle(ctx, now, steps)
 	})
+	if err == nil {
+		err = r.term.NoteWipes(ctx)
+	}
 	if err == nil {
 		err = r.whileLanding(ctx, now, job, func(ctx context.Context) error {
 			if err := r.copyInBatches(ctx, now, job, later, steps); err != nil {

@@ -116,6 +116,18 @@ func (e JobDone) apply(c *Change) error {
 	return nil
 }
 
+// CopyWiped says that a copy has emptied its tables.
+type CopyWiped struct{ ID uint64 }
+
+func (e CopyWiped) apply(c *Change) error {
+	i := slices.IndexFunc(c.Jobs, func(j plan.Job) bool { return j.ID == e.ID && j.Kind == plan.Copy && !j.Wiped })
+	if i < 0 {
+		return errNoChange
+	}
+	c.Jobs[i].Wiped = true
+	return nil
+}
+
 // TablesCopied takes from a copy of everything some tables that have been through all its steps, and queues their sweep.
 type TablesCopied struct {
 	ID     uint64

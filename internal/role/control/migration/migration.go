@@ -26,7 +26,7 @@ var _ = []Event{
 	During{}, Noted{},
 	Started{}, Prepared{}, Adjusted{}, PasswordsChanged{}, Finished{}, Aborted{}, Retired{},
 	PastFound{},
-	JobDone{}, TablesCopied{}, SweepAsked{}, Swept{},
+	JobDone{}, CopyWiped{}, TablesCopied{}, SweepAsked{}, Swept{},
 	ShardFaulted{}, SourceReopened{}, FencesAhead{}, Halted{},
 	Revised{}, CollectionsSeen{}, NamesShared{}, LeftBehind{},
 	SwitchBegun{}, SwitchFenced{}, SwitchGivenUp{}, SwitchCarriedOut{},

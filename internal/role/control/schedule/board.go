@@ -56,6 +56,9 @@ type Board struct {
 	front    *plan.Front
 	// queue has the tasks of jobs, and repeats those of the repeated sweep.
 	queue, repeats queue
+	// suspended has the tasks whose turn has come while their table was in one of the suspensions.
+	suspensions []*[]string
+	suspended   []*task
 	// overdue says that jobs have kept the repeated sweep from some other table for a whole period.
 	overdue     bool
 	reservation reservation

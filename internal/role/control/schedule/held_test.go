@@ -7,7 +7,10 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/core/side/memside"
+	"github.com/tidemark/tidemark/internal/core/side/memside/memtest"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
@@ -40,5 +43,31 @@ func TestAHeldTaskWaitsForItsTableUnderAnyLeader(t *testing.T) {
 		if got := b.task("a").Task.Low; got[0] != low[0] {
 			t.Errorf("the task may read from %v, which is before its gate opened", got)
 		}
+	})
+}
+
+func TestASuspendedCopyLeavesItsSlotToAnotherTable(t *testing.T) {
+	story(t, func(t *testing.T, first board) {
+		b := board{schedule.NewBoard(1, schedule.Progress{}), t}
+		p := memtest.NewPair(t, memside.Options{}, memside.Options{})
+		table, other := p.Table.Name, &record.Table{Name: "other", Collection: "other", Columns: p.Table.Columns, Key: p.Table.Key}
+		sides, err := (&plan.Plan{Tables: []*record.Table{p.Table, other}}).Open(t.Context(), p.Source.Open)
+		p.Must(err)
+		b.Follow(schedule.Situation{State: first.State, Revision: 1, Sides: sides, Direction: p.Direction})
+		b.Plan(copyJob, nil, []plan.Task{{Kind: plan.CopyRows, Table: table}, {Kind: plan.CopyRows, Table: other.Name}})
+		wantCopied := func(worker, want, when string) {
+			if got := b.task(worker).Task.Table; got != want {
+				t.Errorf("%s worker %s copies %q", when, worker, got)
+			}
+		}
+		wantCopied("a", table, "at first")
+		resume, resumeAgain := b.SuspendCopy([]string{table}), b.SuspendCopy([]string{table})
+		wantCopied("a", other.Name, "meanwhile")
+		resume()
+		if orders, _ := b.Heartbeat(api.Report{Worker: "b", Slots: 1, Migration: "m"}); len(orders.Tasks) > 0 {
+			t.Errorf("one suspension has ended another: %v", orders.Tasks)
+		}
+		resumeAgain()
+		wantCopied("b", table, "afterwards")
 	})
 }

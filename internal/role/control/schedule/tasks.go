@@ -98,6 +98,32 @@ func (b *Board) Admit(job uint64, tables map[string]bool, low side.Positions) {
 	}
 }
 
+// SuspendCopy keeps the copy of some tables from the workers, until resume is called or the term ends.
+func (b *Board) SuspendCopy(tables []string) (resume func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.suspensions = append(b.suspensions, &tables)
+	for _, t := range b.progress.Tasks {
+		if b.suspends(t) && t.Claim != 0 {
+			t.Claim = 0
+			b.requeue(t)
+		}
+	}
+	return func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.suspensions = slices.DeleteFunc(b.suspensions, func(s *[]string) bool { return s == &tables })
+		for _, t := range b.suspended {
+			b.queue.push(t, true)
+		}
+		b.suspended = nil
+	}
+}
+
+func (b *Board) suspends(t *task) bool {
+	return t.Kind == plan.CopyRows && slices.ContainsFunc(b.suspensions, func(s *[]string) bool { return slices.Contains(*s, t.Table) })
+}
+
 // Done reports whether a job has been planned and has no tasks left.
 func (b *Board) Done(job uint64) bool { return b.DoneWith(job, nil) }
 
@@ -204,7 +230,9 @@ func (b *Board) next() *task {
 	}
 	running, most := b.scans()
 	for queue.count > 0 {
-		if t := queue.pop(running, most); t == nil || t.owner == nil && b.progress.Tasks[t.ID] == t {
+		if t := queue.pop(running, most); t != nil && b.suspends(t) {
+			b.suspended = append(b.suspended, t)
+		} else if t == nil || t.owner == nil && b.progress.Tasks[t.ID] == t {
 			return t
 		}
 	}

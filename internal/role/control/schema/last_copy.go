@@ -32,14 +32,6 @@ func (f *Follower) spareLastCopies(ctx context.Context, now schedule.Situation, 
 	if err := f.drift.KeepDrifted(ctx, now, atRisk); err != nil {
 		return refuseRecopy(live, map[string]string{string(live): fmt.Sprintf("the %s's rows that differ could not be kept: %v", live.Other(), err)})
 	}
-	// No comparison follows for a table in mid-copy, though its copy may be whole but for a name that it cannot take.
-	for _, name := range request.Tables {
-		if t := now.Sides.Table(name); t != nil && atRisk(name) && scrutinyLeft(now.State, name) == plan.NoScrutiny {
-			if err := f.drift.Land(ctx, now, t); err != nil {
-				return refuseRecopy(live, map[string]string{name: fmt.Sprintf("the rows loaded of table %q could not be kept: %v", name, err)})
-			}
-		}
-	}
 	return nil
 }
 
@@ -95,6 +87,7 @@ func spareUnasked(r *migration.Revision, state *plan.State, old, t *record.Table
 }
 
 // scrutinyLeft leaves out what the jobs under way are changing, unless they were to spare it themselves.
+// What a copy has loaded since its wipe is no such thing.
 func scrutinyLeft(state *plan.State, table string) plan.Scrutiny {
 	left := plan.RowScrutiny
 	for _, job := range state.Jobs {
@@ -102,6 +95,7 @@ func scrutinyLeft(state *plan.State, table string) plan.Scrutiny {
 		case !state.Covers(job, table) || job.Shards != nil:
 		case job.Kind == plan.Edit || job.Only != nil || len(job.LateEdits[table]) > 0:
 			left = min(left, plan.KeyScrutiny)
+		case job.Wiped:
 		case job.Kind == plan.Copy || job.Kind == plan.Reset || job.Repair:
 			left = min(left, job.Spare[table])
 		}

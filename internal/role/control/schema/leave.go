@@ -165,6 +165,8 @@ func (f *Follower) takeOut(ctx context.Context, names []string, live side.Role) 
 
 // spareLeavers keeps what a recopy would of the copies that are about to be wiped.
 func (f *Follower) spareLeavers(ctx context.Context, names []string) error {
+	// The comparison is slower than a copy, and would follow it to the table's end.
+	defer f.term.Board.SuspendCopy(names)()
 	for {
 		now, err := f.term.Running(ctx)
 		if err != nil {

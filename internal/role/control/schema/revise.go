@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -215,7 +216,7 @@ func (f *Follower) Recopy(ctx context.Context, request api.RecopyRequest) (api.N
 		defer f.warden.LetOpen()()
 	}
 	for {
-		if err := f.warden.InspectRecord(ctx); err != nil {
+		if err := cmp.Or(f.warden.InspectRecord(ctx), f.term.NoteWipes(ctx)); err != nil {
 			return api.Nothing{}, err
 		}
 		now, err := f.term.Running(ctx)
