@@ -92,7 +92,7 @@ func (m target) fill(ctx context.Context, name string, c models.Column, filled R
 		err = bson.UnmarshalExtJSON([]byte(c.Constant), true, &document)
 		return document.V, err
 	case c.Default == side.DefaultNow:
-		return time.Now().Truncate(time.Millisecond), nil
+		return time.Now().UTC().Truncate(time.Millisecond), nil
 	case c.Default == side.DefaultNumber:
 		filled[c.Name], err = m.gateways.number(ctx, name, c.Sequence)
 	case c.Default == side.DefaultUUID:
@@ -132,7 +132,7 @@ func (m target) insert(ctx context.Context, name string, t models.Table, row Row
 }
 
 func (m target) insertOnce(ctx context.Context, name string, t models.Table, row Row) (Row, error) {
-	id, err := idOf(t, row)
+	id, err := idOf(t, row, true)
 	if err = cmp.Or(writable(t), err); err != nil {
 		return nil, err
 	}
@@ -143,7 +143,7 @@ func (m target) insertOnce(ctx context.Context, name string, t models.Table, row
 }
 
 func (m target) update(ctx context.Context, t models.Table, key, values Row) (bool, error) {
-	id, err := idOf(t, key)
+	id, err := idOf(t, key, false)
 	var fields bson.D
 	for _, c := range given(t, values) {
 		if err == nil {

@@ -1,19 +1,24 @@
 package direct
 
 import (
-	"bytes"
+	"database/sql/driver"
 	"encoding/json"
 	"fmt"
+	"math"
+	"math/big"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/google/uuid"
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/models"
+	"github.com/tidemark/tidemark/internal/core/record"
 )
 
 // plain returns what a pointer points to, and nil for any kind of nil.
@@ -28,52 +33,119 @@ func plain(value any) any {
 	return value
 }
 
-// convert returns a value as a document holds it. The validator judges any that it does not know.
-func convert(kind, element mapping.Kind, value any) (_ any, err error) {
-	if kind == mapping.KindJSON && plain(value) != nil {
-		return nested(value)
+// convert returns a value as a document holds what pgx and PostgreSQL would have made of it. The validator judges any that it does not know.
+func convert(p mapping.Place, value any, inArray bool) (_ any, err error) {
+	if plain(value) == nil {
+		return nil, nil
+	} else if p.Kind == mapping.KindJSON {
+		return nested(value, inArray)
+	} else if valuer, ok := value.(driver.Valuer); ok && p.Kind != mapping.KindArray {
+		if value, err = valuer.Value(); value == nil || err != nil {
+			return nil, err
+		}
 	}
 	value = plain(value)
 	v := reflect.ValueOf(value)
-	moment, isTime := value.(time.Time)
-	_, isUUID := value.(uuid.UUID)
+	isText := v.Kind() == reflect.String
 	switch {
-	case kind == mapping.KindArray && v.Kind() == reflect.Slice:
-		elements := make(bson.A, v.Len())
-		for i := 0; i < len(elements) && err == nil; i++ {
-			elements[i], err = convert(element, "", v.Index(i).Interface())
-		}
-		return elements, err
-	case kind == mapping.KindLong && v.CanInt():
+	case p.Kind == mapping.KindArray && v.Kind() == reflect.Slice:
+		return convertElements(p, v)
+	case p.Kind == mapping.KindDate || p.Kind == mapping.KindMicros:
+		return convertTime(p, value)
+	case (p.Kind == mapping.KindInt || p.Kind == mapping.KindLong) && isText:
+		return strconv.ParseInt(v.String(), 10, 64)
+	case p.Kind == mapping.KindLong && v.CanInt():
 		return v.Int(), nil
-	case kind == mapping.KindDecimal && (v.CanInt() || v.CanFloat() || v.Kind() == reflect.String):
-		return bson.ParseDecimal128(fmt.Sprint(value))
-	case kind == mapping.KindUUID && (isUUID || v.Kind() == reflect.String):
-		id, err := uuid.Parse(fmt.Sprint(value))
+	case p.Kind == mapping.KindDouble && p.Type == record.Float32 && v.CanFloat() && math.Abs(v.Float()) <= math.MaxFloat32:
+		return float32(v.Float()), nil
+	case p.Kind == mapping.KindDecimal && (v.CanInt() || v.CanFloat() || isText):
+		return bson.ParseDecimal128(toScale(fmt.Sprint(value), p.Scale))
+	case p.Kind == mapping.KindUUID && isText:
+		id, err := uuid.Parse(v.String())
 		return bson.Binary{Subtype: bson.TypeBinaryUUID, Data: id[:]}, err
-	case kind == mapping.KindString && (isUUID || v.CanInt()):
-		return fmt.Sprint(value), nil
-	case kind == mapping.KindMicros && isTime:
-		return moment.UnixMicro(), nil
+	case p.Kind == mapping.KindString:
+		return convertText(p, v)
 	}
 	return value, nil
 }
 
-// nested returns a value's JSON as maps, slices and scalars. The driver writes a json.Number as a number.
-func nested(value any) (decoded any, _ error) {
+func convertElements(p mapping.Place, v reflect.Value) (_ any, err error) {
+	elements := make(bson.A, v.Len())
+	for i := 0; i < len(elements) && err == nil; i++ {
+		inner, element := p, v.Index(i).Interface()
+		if reflect.ValueOf(element).Kind() != reflect.Slice || slices.Contains([]mapping.Kind{mapping.KindJSON, mapping.KindBinary, mapping.KindString}, p.Element) {
+			inner.Kind = p.Element // It is no further dimension.
+		}
+		elements[i], err = convert(inner, element, true)
+	}
+	return elements, err
+}
+
+func convertText(p mapping.Place, v reflect.Value) (any, error) {
+	switch isJSON := p.Type == record.JSON || p.Type == record.JSONB; {
+	case v.Kind() == reflect.String && p.Type == record.UUID:
+		return strings.ToLower(v.String()), nil
+	case v.Kind() == reflect.String:
+		return v.String() + strings.Repeat(" ", max(p.Width-utf8.RuneCountInString(v.String()), 0)), nil
+	case isJSON && v.Kind() == reflect.Slice && v.Type().Elem().Kind() == reflect.Uint8:
+		return string(v.Bytes()), nil
+	case isJSON:
+		text, err := json.Marshal(v.Interface())
+		return string(text), err
+	case v.CanInt():
+		return fmt.Sprint(v.Interface()), nil
+	}
+	return v.Interface(), nil
+}
+
+// convertTime keeps the microseconds of a time that has a companion. For a column with no zone, pgx goes by the clock on the wall.
+func convertTime(p mapping.Place, value any) (_ any, err error) {
+	if text, ok := value.(string); ok {
+		layout := map[record.Type]string{record.Date: time.DateOnly, record.LocalTimestamp: time.DateTime}[p.Type]
+		if value, err = time.Parse(layout, text); err != nil {
+			value, err = time.Parse(time.RFC3339, text)
+		}
+	}
+	moment, ok := value.(time.Time)
+	if !ok || err != nil {
+		return value, err
+	}
+	if _, ahead := moment.Zone(); p.Type == record.LocalTimestamp || p.Type == record.Date {
+		moment = moment.Add(time.Duration(ahead) * time.Second)
+	}
+	moment = moment.Truncate(time.Microsecond).Round(time.Duration(p.Tick) * time.Microsecond)
+	switch rest := moment.Nanosecond() / 1000 % 1000; {
+	case p.Type == record.Date:
+		return moment.Truncate(24 * time.Hour), nil
+	case p.Kind == mapping.KindMicros:
+		return moment.UnixMicro(), nil
+	case p.Micros == "" && rest != 0:
+		return bson.D{{Key: "date", Value: moment}, {Key: "micros", Value: rest}}, nil
+	}
+	return moment, nil
+}
+
+// toScale rounds a half away from zero.
+func toScale(text string, scale *int) string {
+	if number, ok := new(big.Rat).SetString(text); ok && scale != nil && *scale >= 0 {
+		if digits, _ := number.FloatPrec(); digits > *scale {
+			return number.FloatString(*scale)
+		}
+	}
+	return text
+}
+
+func nested(value any, inArray bool) (any, error) {
 	text, err := json.Marshal(value)
 	if err != nil {
 		return nil, err
 	}
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.UseNumber()
-	err = decoder.Decode(&decoded)
-	return decoded, err
+	return mapping.NestedJSON(text, inArray)
 }
 
 // appendFields appends a column's value under each of its dotted paths.
 func appendFields(fields bson.D, c models.Column, value any) (bson.D, error) {
-	converted, err := convert(c.Kind, c.Element, value)
+	converted, err := convert(c.Place, value, false)
 	if err != nil {
 		return nil, fmt.Errorf("column %s: %w", c.Name, err)
 	}
@@ -115,9 +187,13 @@ func lookup(fields bson.D, key string) (any, bool) {
 	return nil, false
 }
 
-func idOf(t models.Table, row Row) (_ any, err error) {
+// idOf rounds the key of a new row. One that is only looked for could then find another.
+func idOf(t models.Table, row Row, round bool) (_ any, err error) {
 	var fields bson.D
 	for _, c := range keyOf(t) {
+		if !round {
+			c.Scale, c.Tick = nil, 0
+		}
 		if fields, err = appendFields(fields, c, row[c.Name]); err != nil {
 			return nil, err
 		}

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"sync/atomic"
+	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -21,6 +22,7 @@ import (
 	"github.com/tidemark/tidemark/client/direct"
 	"github.com/tidemark/tidemark/internal/tool/testbed/lossy"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/prereq"
 )
 
 // payer runs until stop is done, and tells of each payment in a line: its id, its outcome, and a number that it has drawn besides.
@@ -31,36 +33,59 @@ func (m *migration) losingCommits(url, marker string) string {
 	return lossy.Through(m, url, lossy.Rule{Marker: marker, Lost: func() {}, Skip: func() int { return -rand.N(6) }})
 }
 
-// payers installs the clients, and returns one for each language.
-func (m *migration) payers() map[string]payer {
+func needClients(t *testing.T) {
+	if prereq.Programs(t, "node", "npm"); os.Getenv("TIDEMARK_PYTHON") == "" {
+		prereq.Missing(t, "TIDEMARK_PYTHON is not set, as scripts/test does")
+	}
+}
+
+// installClients returns a folder with the packages, the models and a program of testdata/payers in each language.
+func (m *migration) installClients(program string) string {
 	dir := filepath.Join(m.TempDir(), "payers")
 	m.ok(os.Mkdir(dir, 0o700))
 	for language, name := range map[string]string{"typescript": "models.mts", "python": "models.py"} {
 		m.ok(os.WriteFile(filepath.Join(dir, name), []byte(m.cli.Must("models", "-f", m.file(), "--as", language)), 0o600))
 	}
-	if output, err := exec.CommandContext(m.Context(), "testdata/payers/install", dir).CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(m.Context(), "testdata/payers/install", dir, program).CombinedOutput(); err != nil {
 		m.Fatalf("install the clients: %v\n%s", err, output)
 	}
-	toMongo := func() string { return m.losingCommits(m.target.AppURL, "commitTransaction") }
-	program := func(name, script string) payer {
-		command := exec.CommandContext(m.Context(), name, filepath.Join(dir, script), m.cli.Gateways[0], m.losingCommits(m.pg.URL(pgtest.App), "COMMIT"), toMongo())
-		command.Env = append(os.Environ(), "TIDEMARK_TOKEN="+m.cli.Token)
-		return func(stop context.Context, tell func(string)) error { return runPayer(stop, command, tell) }
+	return dir
+}
+
+// programs returns the commands of an installed program by their languages. Each gets a gateway's URL, and then the databases'.
+func (m *migration) programs(dir, program string, databases func() []string) map[string]*exec.Cmd {
+	command := func(name, ending string) *exec.Cmd {
+		c := exec.CommandContext(m.Context(), name, append([]string{filepath.Join(dir, program+ending), m.cli.Gateways[0]}, databases()...)...)
+		c.Env = append(os.Environ(), "TIDEMARK_TOKEN="+m.cli.Token)
+		return c
 	}
-	pool, err := pgxpool.New(m.Context(), m.losingCommits(m.pg.URL(pgtest.App), "commit"))
+	return map[string]*exec.Cmd{"node": command("node", ".mjs"), "python": command(os.Getenv("TIDEMARK_PYTHON"), ".py")}
+}
+
+func (m *migration) goClient(postgres, mongodb string) *direct.DB {
+	pool, err := pgxpool.New(m.Context(), postgres)
 	m.ok(err)
 	m.Cleanup(pool.Close)
 	db, err := direct.New(direct.Config{
-		Gateways: dial(m, m.cli, 0), Postgres: pool, MongoDB: m.connect(toMongo()),
+		Gateways: dial(m, m.cli, 0), Postgres: pool, MongoDB: m.connect(mongodb),
 		Models: []byte(m.cli.Must("models", "-f", m.file(), "--as", "json-schema")), Timeout: 10 * time.Minute,
 	})
 	m.ok(err)
-	return map[string]payer{
-		"node": program("node", "payer.mjs"), "python": program(os.Getenv("TIDEMARK_PYTHON"), "payer.py"),
-		"go": func(stop context.Context, tell func(string)) error {
-			return keepPayingInGo(m.Context(), stop, db, tell)
-		},
+	return db
+}
+
+// payers installs the clients, and returns one for each language.
+func (m *migration) payers() map[string]payer {
+	toMongo := func() string { return m.losingCommits(m.target.AppURL, "commitTransaction") }
+	db := m.goClient(m.losingCommits(m.pg.URL(pgtest.App), "commit"), toMongo())
+	payers := map[string]payer{"go": func(stop context.Context, tell func(string)) error {
+		return keepPayingInGo(m.Context(), stop, db, tell)
+	}}
+	lossyURLs := func() []string { return []string{m.losingCommits(m.pg.URL(pgtest.App), "COMMIT"), toMongo()} }
+	for language, command := range m.programs(m.installClients("payer"), "payer", lossyURLs) {
+		payers[language] = func(stop context.Context, tell func(string)) error { return runPayer(stop, command, tell) }
 	}
+	return payers
 }
 
 func runPayer(stop context.Context, command *exec.Cmd, tell func(string)) error {

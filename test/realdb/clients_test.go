@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -15,7 +14,6 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
-	"github.com/tidemark/tidemark/internal/tool/testbed/prereq"
 )
 
 const clientsSchema = `
@@ -141,9 +139,7 @@ func (d *drill) switchTo(live side.Role, verb string) {
 }
 
 func TestEachClientPaysOnceThroughACutoverAFailoverAndARollback(t *testing.T) {
-	if prereq.Programs(t, "node", "npm"); os.Getenv("TIDEMARK_PYTHON") == "" {
-		prereq.Missing(t, "TIDEMARK_PYTHON is not set, as scripts/test does")
-	}
+	needClients(t)
 	m := prepare(t, setup{schema: clientsSchema, busy: true, mongo: mongotest.Options{Shards: 1, Members: 3}, file: "mapping: {payments: {claims: true, omit_nulls: true, key_fields: true, columns: {fee: {field: money.fee}}}}"})
 	d := &drill{migration: m, payers: m.payers()}
 	m.start()

@@ -6,6 +6,7 @@ import { Gateways, type Side } from "./gateways.js";
 import { type Filled, given, keyOf, type Models, type Row, type Table } from "./models.js";
 import { SourceTry } from "./source.js";
 import { TargetTry } from "./target.js";
+import { settle, settleKey } from "./values.js";
 
 export { OutcomeUnknown, TidemarkError, Unavailable, ValueTaken } from "./errors.js";
 export type { Filled, Models, Row, Side };
@@ -65,7 +66,7 @@ export class Tidemark {
 
   /** Runs work in a transaction, and again after a switch, a conflict or a failover. So work must have no other effect. */
   async transaction<T>(options: Options, work: (tx: Transaction) => Promise<T>): Promise<Result<T>> {
-    const { once } = options;
+    const once = options.once && { table: options.once.table, row: settle(this.table(options.once.table), options.once.row) };
     const tables = once ? [...new Set([...options.tables, once.table])] : options.tables;
     for (const name of tables) this.table(name);
     if (once) keyOf(this.table(once.table), once.row);
@@ -125,12 +126,12 @@ export class Tidemark {
         ? { side: "source", sql: attempt.sql }
         : { side: "target", db: attempt.db, session: attempt.session }),
       filled,
-      insert: async (name, row) => attempt.insert(name, this.table(name, tables), row),
+      insert: async (name, row) => attempt.insert(name, this.table(name, tables), settle(this.table(name), row)),
       update: async (name, key, values) => {
         const table = this.table(name, tables);
         const columns = given(table, values);
         if (columns.length === 0 || columns.some((column) => column.key)) throw new TidemarkError("an update sets columns outside the key");
-        return attempt.update(table, key, values);
+        return attempt.update(table, settleKey(table, key), settle(table, values));
       },
     };
   }

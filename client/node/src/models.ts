@@ -22,6 +22,11 @@ export interface Column {
   field: string;
   kind: string;
   element?: string;
+  /** That of its values, or of its elements. Models of an earlier release lack it and the next three. */
+  type?: string;
+  scale?: number;
+  tick?: number;
+  width?: number;
   copy?: string;
   micros?: string;
   constant?: string;

@@ -11,10 +11,6 @@ const quote = (column: Column) => `"${column.name.replaceAll('"', '""')}"`;
 const codeOf = (error: unknown) => (error instanceof Error && "severity" in error && "code" in error ? String(error.code) : undefined);
 const ignore = () => {};
 
-function parameter(column: Column, value: unknown): unknown {
-  return column.kind === "json" && value !== null ? JSON.stringify(value) : value;
-}
-
 /** A try on PostgreSQL. */
 export class SourceTry implements Try {
   private connection: PoolClient | undefined;
@@ -53,7 +49,7 @@ export class SourceTry implements Try {
     const returning = drawn.length ? `RETURNING ${drawn.map((c) => `${quote(c)}::text`)}` : "";
     const result = await this.sql.query(
       `INSERT INTO ${table.sql} ${values} ${clause} ${returning}`,
-      columns.map((c) => parameter(c, row[c.name])),
+      columns.map((c) => row[c.name]),
     );
     if (result.rowCount === 0) return undefined;
     return Object.fromEntries(drawn.map((c) => [c.name, c.default === "number" ? BigInt(result.rows[0][c.name]) : result.rows[0][c.name]]));
@@ -64,8 +60,8 @@ export class SourceTry implements Try {
     const where = keyOf(table, key);
     const equal = (columns: Column[], first: number) => columns.map((c, i) => `${quote(c)} = $${first + i}`);
     const result = await this.sql.query(`UPDATE ${table.sql} SET ${equal(set, 1)} WHERE ${equal(where, set.length + 1).join(" AND ")}`, [
-      ...set.map((c) => parameter(c, values[c.name])),
-      ...where.map((c) => parameter(c, key[c.name])),
+      ...set.map((c) => values[c.name]),
+      ...where.map((c) => key[c.name]),
     ]);
     return result.rowCount !== 0;
   }

@@ -17,6 +17,7 @@ import {
 import { TidemarkError, Unavailable, ValueTaken } from "./errors.js";
 import type { Gateways } from "./gateways.js";
 import { type Claim, type Column, type Filled, given, keyOf, type Row, type Table, type Try } from "./models.js";
+import { momentOf, settle } from "./values.js";
 
 const stepMs = 10_000;
 // The fence's refusals, what it ends, timeouts and a failover.
@@ -28,12 +29,24 @@ const exact = { useBigInt64: true, promoteLongs: true, promoteValues: true };
 /** Values by their dotted paths. */
 type Fields = Map<string, unknown>;
 
+/** Spells the names within a JSON value as the copy does. */
+function escapeNames(_name: string, value: unknown): unknown {
+  if (typeof value !== "object" || value === null || Array.isArray(value)) return value;
+  const code = (mark: string) => `%${mark.charCodeAt(0).toString(16).toUpperCase()}`;
+  return new Map(Object.entries(value).map(([name, inner]) => [name.replace(/^\$|\.|%(?=2[E45])/g, code), inner]));
+}
+
+/** Returns a settled value as a document holds it. */
 function convert(kind: string | undefined, value: unknown, element?: string): unknown {
   const scalar = typeof value === "string" || typeof value === "number" || typeof value === "bigint";
   if (value === null) return null;
   if (Array.isArray(value) && kind === "array") return value.map((v) => convert(Array.isArray(v) ? kind : element, v, element));
-  if (kind === "json") return JSON.parse(JSON.stringify(value));
-  if (kind === "micros" && (value instanceof Date || typeof value === "string")) return BigInt(new Date(value).getTime()) * 1000n;
+  if (kind === "json") return JSON.parse(value as string, escapeNames);
+  if (kind === "micros" && typeof value !== "number" && typeof value !== "bigint") return momentOf(value).micros;
+  if (kind === "date") {
+    const { date, rest } = momentOf(value);
+    return rest ? { date, micros: rest } : date;
+  }
   if (!scalar) return value;
   switch (kind) {
     case "long":
@@ -47,13 +60,21 @@ function convert(kind: string | undefined, value: unknown, element?: string): un
       return Decimal128.fromString(String(value));
     case "uuid":
       return new UUID(String(value));
-    case "date":
-      return new Date(value as string);
     case "string":
       return String(value);
     default:
       return value;
   }
+}
+
+/** Returns a column's value under each of its paths. A companion that is not needed is null. */
+function fieldsOf(column: Column, value: unknown): [string, unknown][] {
+  const moment = column.micros && value !== null ? momentOf(value) : undefined;
+  const held = moment ? moment.date : convert(column.kind, value, column.element);
+  const fields: [string, unknown][] = [[column.field, held]];
+  if (column.copy) fields.push([column.copy, held]);
+  if (column.micros) fields.push([column.micros, moment?.rest ? moment.micros : null]);
+  return fields;
 }
 
 function nest(fields: Fields): Document {
@@ -69,7 +90,8 @@ function nest(fields: Fields): Document {
 }
 
 function idOf(table: Table, row: Row): unknown {
-  return nest(new Map(keyOf(table, row).map((c) => [c.field, convert(c.kind, row[c.name])])))._id;
+  const fields = keyOf(table, row).flatMap((c) => fieldsOf(c, row[c.name]));
+  return nest(new Map(fields.filter(([, value]) => value !== null)))._id;
 }
 
 /** A try on MongoDB. */
@@ -100,16 +122,18 @@ export class TargetTry implements Try {
     return this.rows(table).findOne(filter, { session: this.session, ...exact });
   }
 
-  private async fill(name: string, column: Column, filled: Filled): Promise<unknown> {
+  private async fill(name: string, table: Table, column: Column, filled: Filled): Promise<[string, unknown][]> {
     switch (column.default) {
-      case undefined:
-        return column.constant ? BSON.EJSON.parse(column.constant, { relaxed: false }).v : null;
+      case undefined: {
+        const constant = column.constant ? BSON.EJSON.parse(column.constant, { relaxed: false }).v : null;
+        return [column.field, column.copy ?? column.field].map((path) => [path, constant]);
+      }
       case "now":
-        return convert(column.kind, new Date());
+        return fieldsOf(column, settle(table, { [column.name]: new Date().toISOString() })[column.name]);
       case "number":
       case "uuid":
         filled[column.name] = column.sequence ? await this.gateways.number(name, column.sequence) : randomUUID();
-        return convert(column.kind, filled[column.name]);
+        return fieldsOf(column, filled[column.name]);
       default:
         throw new TidemarkError(`only PostgreSQL can compute ${name}.${column.name}, so give its value`);
     }
@@ -120,9 +144,9 @@ export class TargetTry implements Try {
     const filled: Filled = {};
     const fields: Fields = new Map();
     for (const c of table.columns) {
-      const value = columns.includes(c) ? convert(c.kind, row[c.name], c.element) : await this.fill(name, c, filled);
-      if (value !== null || !table.omitNulls) fields.set(c.field, value);
-      if (c.copy) fields.set(c.copy, value);
+      for (const [path, value] of columns.includes(c) ? fieldsOf(c, row[c.name]) : await this.fill(name, table, c, filled)) {
+        if (value !== null || (path === c.field && !table.omitNulls)) fields.set(path, value);
+      }
     }
     const document = nest(fields);
     if (table.claims.length === 0) {
@@ -141,11 +165,7 @@ export class TargetTry implements Try {
 
   async update(table: Table, key: Row, values: Row): Promise<boolean> {
     const _id = idOf(table, key);
-    const fields: Fields = new Map();
-    for (const c of given(table, values)) {
-      fields.set(c.field, convert(c.kind, values[c.name], c.element));
-      if (c.micros) fields.set(c.micros, null);
-    }
+    const fields: Fields = new Map(given(table, values).flatMap((c) => fieldsOf(c, values[c.name])));
     const claims = table.claims.filter((claim) => [...claim.fields, ...claim.present, ...claim.absent].some((path) => fields.has(path)));
     if (claims.length === 0) {
       const $set = Object.fromEntries(fields);

@@ -15,8 +15,6 @@ import (
 var (
 	presentTime = regexp.MustCompile(`^(now\(\)|(transaction|statement|clock)_timestamp\(\)|(CURRENT_TIMESTAMP|LOCALTIMESTAMP)(\([3-6]\))?|timezone\('(utc|UTC)'::text, now\(\)\)|\(now\(\) AT TIME ZONE '(utc|UTC)'::text\))$`)
 	randomUUID  = regexp.MustCompile(`^\(?(\w+\.)?(gen_random_uuid|uuid_generate_v4|uuidv4)\(\)(\)::text)?$`)
-	// coarseTime matches a type that keeps less than milliseconds.
-	coarseTime = regexp.MustCompile(`\([0-2]\)`)
 )
 
 // Fillings implements side.Noter.
@@ -36,7 +34,7 @@ func (s *Side) Fillings(ctx context.Context, tables []string) (map[string]side.F
 			switch isTime := described.Type == record.Timestamp || described.Type == record.LocalTimestamp; {
 			case filler >= 0 && fillers[filler].Sequence != 0 && fillers[filler].Samples == nil && (fillers[filler].Drawn || strings.HasPrefix(column.Default, "nextval(")):
 				kind, sequence = side.DefaultNumber, strings.TrimPrefix(fillers[filler].SequenceName, "public.")
-			case isTime && presentTime.MatchString(column.Default) && !coarseTime.MatchString(described.Native+described.Base):
+			case isTime && presentTime.MatchString(column.Default):
 				kind = side.DefaultNow
 			case randomUUID.MatchString(column.Default):
 				kind = side.DefaultUUID

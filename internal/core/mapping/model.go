@@ -1,6 +1,7 @@
 package mapping
 
 import (
+	"cmp"
 	"slices"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -90,6 +91,12 @@ type Place struct {
 	Kind  Kind   `json:"kind"`
 	// Element is the Kind of an array's elements.
 	Element Kind `json:"element,omitempty"`
+	// Type is that of the values, or of an array's elements.
+	Type record.Type `json:"type,omitempty"`
+	// The source rounds a decimal to Scale and a time to Tick microseconds, and fills a text with blanks to Width.
+	Scale *int  `json:"scale,omitempty"`
+	Tick  int64 `json:"tick,omitempty"`
+	Width int   `json:"width,omitempty"`
 	// Copy repeats a key column, and Micros is a time's companion.
 	Copy   string `json:"copy,omitempty"`
 	Micros string `json:"micros,omitempty"`
@@ -100,9 +107,16 @@ type Place struct {
 // Place returns that of a column, which has a constant default unless that is nil.
 func (c *Codec) Place(column int, constant record.Row) (Place, error) {
 	col := &c.columns[column]
-	p := Place{Field: col.field.path, Kind: kinds[col.form]}
+	p := Place{Field: col.field.path, Kind: kinds[col.form], Type: cmp.Or(col.Element, col.Type), Width: col.Width}
+	scalar := cmp.Or(col.element, col)
 	if col.element != nil {
-		p.Element = kinds[col.element.form]
+		p.Element = kinds[scalar.form]
+	}
+	if _, scale, bounded := scalar.Digits(); bounded {
+		p.Scale = &scale
+	}
+	if tick := scalar.Tick(); tick > 1 {
+		p.Tick = tick
 	}
 	if col.copy != nil {
 		p.Copy = col.copy.path
@@ -125,6 +139,16 @@ func (c *Codec) Place(column int, constant record.Row) (Place, error) {
 	text, err := bson.MarshalExtJSON(bson.Raw(endDocument(document, start)), true, false)
 	p.Constant = string(text)
 	return p, err
+}
+
+// NestedJSON returns a JSON text as a document holds it, in a jsonb column or an array of them.
+func NestedJSON(text []byte, inArray bool) (bson.RawValue, error) {
+	normal, err := record.AppendJSONB(nil, text)
+	if err != nil {
+		return bson.RawValue{}, err
+	}
+	value, typ, err := appendJSONB(nil, normal, inArray)
+	return bson.RawValue{Type: typ, Value: value}, err
 }
 
 // Taking says how a driver takes a Claim.

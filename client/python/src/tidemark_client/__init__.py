@@ -14,9 +14,11 @@ from pymongo.database import Database
 
 from ._errors import OutcomeUnknown, TidemarkError, Unavailable, ValueTaken
 from ._gateways import Gateways, Side
-from ._models import Filled, Models, Row, Verdict, key_of
+from ._models import Filled, Models, Row, key_of
 from ._source import Source
 from ._target import Target
+from ._try import Verdict
+from ._values import settle
 
 __all__ = [
     "Filled",
@@ -92,6 +94,7 @@ class Tidemark:
             raise TidemarkError(f"the models have no table {min(unknown)}")
         used = {name: self._models["tables"][name] for name in names}
         if once:
+            once = once[0], settle(used[once[0]], once[1])
             key_of(used[once[0]], once[1])
         deadline, in_doubt, tries = time.monotonic() + self._timeout, False, itertools.count()
         while True:

@@ -1,8 +1,7 @@
-"""What `tidemark models --as python` says of the tables, and what both sides' transactions share."""
+"""What `tidemark models --as python` says of the tables."""
 
-from abc import ABC, abstractmethod
 from collections.abc import Mapping
-from typing import Any, Literal, NotRequired, TypedDict
+from typing import Any, NotRequired, TypedDict
 from uuid import UUID
 
 from ._errors import TidemarkError
@@ -13,8 +12,6 @@ Row = Mapping[str, Any]
 Filled = dict[str, int | UUID]
 """The numbers and UUIDs that an insert has filled in."""
 
-Verdict = Literal["stop", "retry", "unknown"]
-
 
 class Column(TypedDict):
     name: str
@@ -22,6 +19,11 @@ class Column(TypedDict):
     field: str
     kind: str
     element: NotRequired[str]
+    type: NotRequired[str]
+    """That of its values, or of its elements. Models of an earlier release lack it and the next three."""
+    scale: NotRequired[int]
+    tick: NotRequired[int]
+    width: NotRequired[int]
     copy: NotRequired[str]
     micros: NotRequired[str]
     constant: NotRequired[str]
@@ -66,52 +68,3 @@ def key_of(table: Table, row: Row) -> list[Column]:
     if lacking := [column["name"] for column in key if row.get(column["name"]) is None]:
         raise TidemarkError(f"the key of {table['sql']} needs {lacking[0]}")
     return key
-
-
-class Try(ABC):
-    """One try at a transaction, on one side."""
-
-    def __init__(self, tables: dict[str, Table]) -> None:
-        self._tables = tables
-        self.filled: Filled = {}
-        """What was filled in for the row of `once`."""
-
-    def insert(self, table: str, row: Row) -> Filled:
-        """Inserts a row with its defaults, numbers and claims."""
-        return self._insert(table, self._table(table), row)
-
-    def update(self, table: str, key: Row, values: Row) -> bool:
-        """Sets some columns outside the key, with their claims, and reports whether the row is there."""
-        columns = given(self._table(table), values)
-        if not columns or any(column.get("key") for column in columns):
-            raise TidemarkError("an update sets columns outside the key")
-        return self._update(self._table(table), key, values)
-
-    def _table(self, name: str) -> Table:
-        if name not in self._tables:
-            raise TidemarkError(f"the transaction does not name the table {name}")
-        return self._tables[name]
-
-    @abstractmethod
-    def _begin(self) -> None: ...
-
-    @abstractmethod
-    def _insert(self, name: str, table: Table, row: Row) -> Filled: ...
-
-    @abstractmethod
-    def _insert_once(self, name: str, table: Table, row: Row) -> Filled | None:
-        """Inserts a row unless its key is there. If it is, the commit waits until no failover can undo that row."""
-
-    @abstractmethod
-    def _update(self, table: Table, key: Row, values: Row) -> bool: ...
-
-    @abstractmethod
-    def _commit(self) -> None: ...
-
-    @abstractmethod
-    def _judge(self, error: Exception, committing: bool) -> Verdict:
-        """Says what may follow a failure."""
-
-    @abstractmethod
-    def _end(self) -> None:
-        """Rolls back, unless the commit has been sent."""

@@ -8,7 +8,8 @@ from psycopg.types.json import Jsonb
 from psycopg_pool import ConnectionPool, PoolClosed
 
 from ._errors import TidemarkError, Unavailable
-from ._models import Column, Filled, Row, Table, Try, Verdict, given, key_of
+from ._models import Column, Filled, Row, Table, given, key_of
+from ._try import Try, Verdict
 
 # The fence's refusal, a conflict, a standby, a full server, a lost connection and a shutdown.
 PASSING = ("42501", "40001", "40P01", "25006", "53300", "08", "57P")
@@ -20,8 +21,14 @@ def quote(column: Column) -> str:
     return '"' + column["name"].replace('"', '""') + '"'
 
 
+def parameter(kind: str | None, value: Any, element: str | None) -> Any:
+    if kind == "array" and isinstance(value, list):
+        return [parameter(kind if isinstance(v, list) else element, v, element) for v in value]
+    return Jsonb(value) if kind == "json" and value is not None else value
+
+
 def parameters(columns: list[Column], row: Row) -> list[Any]:
-    return [Jsonb(row[c["name"]]) if c["kind"] == "json" and row[c["name"]] is not None else row[c["name"]] for c in columns]
+    return [parameter(c["kind"], row[c["name"]], c.get("element")) for c in columns]
 
 
 class Source(Try):

@@ -1,5 +1,6 @@
 import json
 import random
+import re
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from datetime import UTC, date, datetime, timedelta
@@ -17,12 +18,13 @@ from pymongo.read_concern import ReadConcern
 
 from ._errors import TidemarkError, Unavailable, ValueTaken
 from ._gateways import Gateways
-from ._models import Claim, Column, Filled, Row, Table, Try, Verdict, given, key_of
+from ._models import Claim, Column, Filled, Row, Table, given, key_of
+from ._try import Try, Verdict
+from ._values import EPOCH, settle_value
 
 TRY_SECONDS = 10
 # The fence's refusals, what it ends, timeouts and a failover.
 PASSING = {13, 371, 11601, 251, 237, 43, 175, 50, 262, 6, 7, 89, 91, 133, 189, 9001, 10107, 11600, 11602, 13435, 13436}
-EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
 Fields = dict[str, Any]
 """Values by their dotted paths."""
@@ -32,14 +34,24 @@ def micros(moment: datetime) -> Int64:
     return Int64(((moment if moment.tzinfo else moment.replace(tzinfo=UTC)) - EPOCH) // timedelta(microseconds=1))
 
 
+def escape_names(entries: dict[str, Any]) -> dict[str, Any]:
+    """Spells the names within a JSON value as the copy does."""
+    return {re.sub(r"^\$|\.|%(?=2[E45])", lambda mark: f"%{ord(mark[0]):X}", name): value for name, value in entries.items()}
+
+
+def integer(text: str) -> int | Decimal128:
+    return int(text) if -(2**63) <= int(text) < 2**63 else Decimal128(text)
+
+
 def convert(kind: str | None, value: Any, element: str | None = None) -> Any:
+    """Returns a settled value as a document holds it."""
     match kind, value:
         case _, None:
             return None
         case "array", list():
             return [convert(kind if isinstance(v, list) else element, v, element) for v in value]
         case "json", _:
-            return json.loads(json.dumps(value, allow_nan=False))
+            return json.loads(json.dumps(value, allow_nan=False), object_hook=escape_names, parse_int=integer)
         case "long", int():
             return Int64(value)
         case "double", int():
@@ -52,17 +64,20 @@ def convert(kind: str | None, value: Any, element: str | None = None) -> Any:
             return str(value)
         case "micros", datetime():
             return micros(value)
+        case "date", datetime() if value.microsecond % 1000:
+            return {"date": value, "micros": value.microsecond % 1000}
         case "date", date() if not isinstance(value, datetime):
             return datetime(value.year, value.month, value.day, tzinfo=UTC)
     return value
 
 
 def fields_of(column: Column, value: Any) -> Fields:
-    fields = {column["field"]: convert(column["kind"], value, column.get("element"))}
+    accompanied = "micros" in column and isinstance(value, datetime)
+    fields = {column["field"]: value if accompanied else convert(column["kind"], value, column.get("element"))}
     if "copy" in column:
         fields[column["copy"]] = fields[column["field"]]
     if "micros" in column:
-        fields[column["micros"]] = micros(value) if isinstance(value, datetime) and value.microsecond % 1000 else None
+        fields[column["micros"]] = micros(value) if accompanied and value.microsecond % 1000 else None
     return fields
 
 
@@ -107,7 +122,9 @@ class Target(Try):
                 return dict.fromkeys([column["field"], column.get("copy", column["field"])], constant)
             case "now":
                 now = datetime.now(UTC)
-                return fields_of(column, now.replace(microsecond=now.microsecond // 1000 * 1000))
+                return fields_of(
+                    column, settle_value(column, column["kind"], now.replace(microsecond=now.microsecond // 1000 * 1000), True)
+                )
             case "number" | "uuid":
                 filled[column["name"]] = self._gateways.number(name, column["sequence"]) if "sequence" in column else uuid4()
                 return fields_of(column, filled[column["name"]])
