@@ -1,6 +1,7 @@
 package realdb
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -98,6 +99,30 @@ func TestAnyKeyIsCopiedWhileItChanges(t *testing.T) {
 	m.cli.Must("verify", "--full")
 	m.wantDocuments(2000, "acct", bson.M{})
 	m.wantDocuments(2000, "tag", bson.M{})
+	m.prove()
+}
+
+func TestCopyOfATableThatGrowsFasterEnds(t *testing.T) {
+	const table = `
+		CREATE TABLE %[1]s (id bigint PRIMARY KEY, old text, bal bigint, note text) WITH (autovacuum_enabled = off);
+		ALTER TABLE %[1]s ALTER note SET STORAGE EXTERNAL;
+		INSERT INTO %[1]s SELECT g, '%[1]s', 0, repeat('z', 3000) FROM generate_series(1, 150) g;`
+	m := prepare(t, setup{file: "max_rate: 100kB\n", schema: fmt.Sprintf(table, "staged") + fmt.Sprintf(table, "direct")})
+	m.startStaged("staged")
+	clitest.Eventually(t, "some progress with each table", func() bool { return m.count("direct", bson.M{}) > 40 })
+	var writes []string
+	for _, name := range []string{"staged", "direct"} {
+		// A row that moves past the end has no long value in the log.
+		writes = append(writes, "INSERT INTO "+name+" (id, note) VALUES (1000 + 2 * #, repeat('n', 3000))",
+			"UPDATE "+name+" SET id = 1001 + 2 * # WHERE id = 149 - # / 10 AND # % 10 = 0 AND # < 200")
+	}
+	stop := m.keepWriting(writes...)
+	m.killWorkers()
+	m.startWorkers()
+	clitest.Eventually(t, "the copy's end", func() bool { return m.cli.Status().Phase != api.Copying })
+	stop()
+	m.unthrottle()
+	m.settle()
 	m.prove()
 }
 

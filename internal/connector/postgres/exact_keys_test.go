@@ -122,6 +122,7 @@ func TestKeyIsReadThroughAnIndexWithAnOrderOfItsOwn(t *testing.T) {
 		for _, part := range ranges {
 			f.scanRange(found, side.ScanRequest{Table: table, Range: part, MaxBytes: 2000})
 		}
+		f.wantFiniteScanToGive(table, rows)
 		lookup := side.LookupRequest{Table: table}
 		for key := range found {
 			lookup.Keys = append(lookup.Keys, record.Key(key))

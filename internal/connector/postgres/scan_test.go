@@ -35,6 +35,27 @@ func (f *fixture) wantSplitToCover(name string, count int) {
 		}
 	}
 	f.require(len(rows) == count, "%s gave %d rows, want %d", name, len(rows), count)
+	f.wantFiniteScanToGive(table, count)
+}
+
+func (f *fixture) wantFiniteScanToGive(table *record.Table, count int) {
+	f.Helper()
+	rows := content{}
+	chunks := f.scanRange(rows, side.ScanRequest{Table: table, MaxBytes: 5000, Finite: true})
+	f.require(len(rows) == count && len(chunks[0].Rest.To) > 0, "a finite scan of %s gave %d rows, want %d, and ends at %q", table.Name, len(rows), count, chunks[0].Rest.To)
+}
+
+func TestFiniteScanLeavesLaterKeysToTheLog(t *testing.T) {
+	f := parallel(t, acct)
+	request, scanned := side.ScanRequest{Table: f.table("acct"), MaxBytes: 2000, Finite: true}, 0
+	for round, last := 1, false; !last; round++ {
+		chunk, err := f.side.Scan(f.ctx, request)
+		f.ok(err)
+		request.Range, last, scanned = chunk.Rest, chunk.Last, scanned+len(chunk.Entries)
+		f.require(scanned <= 1000, "the scan follows the new rows")
+		f.exec(fmt.Sprintf("INSERT INTO acct SELECT %d + g, 0, 'new' FROM generate_series(1, 1000) g", 1000*round))
+	}
+	f.require(scanned == 1000, "the scan gave %d of the 1000 rows that there were", scanned)
 }
 
 func TestAnyKeyIsSplitAndScannedInTheDatabasesOrder(t *testing.T) {

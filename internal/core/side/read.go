@@ -56,6 +56,9 @@ type ScanRequest struct {
 	Sums bool
 	// SkipDamaged has such a side leave out the rows that do not match their sums.
 	SkipDamaged bool
+	// Finite lets Rest leave out any stretch of the range that has no row now, as if it had been read now.
+	// A reader that has to wait for replay would otherwise follow a table's new keys for ever.
+	Finite bool
 	// Sample says that the chunk needs no watermark. Outside a migration, nothing may then be written.
 	Sample bool
 	// AsOf, if not empty, is a head of the side, or the High of an earlier chunk. The chunk

@@ -119,7 +119,28 @@ func (c *chunker) fill(ctx context.Context, conn *pgxpool.Conn) error {
 		}
 		c.chunk.Last = rows < limit && c.surplusBytes == 0
 	}
+	// Surplus rows may have cost the connection. The next scan then does this.
+	if c.request.Finite && !c.chunk.Last && len(c.chunk.Rest.To) == 0 && !conn.Conn().IsClosed() {
+		return c.endAtLastKey(ctx, conn)
+	}
 	return nil
+}
+
+// endAtLastKey gives the rest of an open range an end.
+func (c *chunker) endAtLastKey(ctx context.Context, conn *pgxpool.Conn) error {
+	r := c.columns.Relation
+	q := store.Query{Table: r.Table.Name, Returns: store.ProjectKey(r), Take: func(row record.Row) error {
+		c.chunk.Rest.To = r.Table.AppendKeyOf(nil, row)
+		return nil
+	}}
+	within, err := bindRange(&q, r, c.chunk.Rest)
+	if err != nil {
+		return err
+	}
+	q.SQL = fmt.Sprintf("SELECT %s FROM %s AS t WHERE %s ORDER BY %s LIMIT 1", q.Returns.List(), r.SQL, within, store.ReverseKeyOrder(r))
+	err = store.Run(ctx, conn, q)
+	c.chunk.Last = len(c.chunk.Rest.To) == 0
+	return err
 }
 
 func (c *chunker) read(ctx context.Context, conn *pgxpool.Conn, limit int) error {

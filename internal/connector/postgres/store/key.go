@@ -60,14 +60,19 @@ func SameText(left, right string) string {
 }
 
 // KeyOrder returns what sorts the table named t as its key's index is.
-func KeyOrder(r *catalog.Relation) string {
+func KeyOrder(r *catalog.Relation) string { return keyOrder(r, catalog.Less) }
+
+// ReverseKeyOrder is KeyOrder from the index's other end.
+func ReverseKeyOrder(r *catalog.Relation) string { return keyOrder(r, catalog.Greater) }
+
+func keyOrder(r *catalog.Relation, first catalog.Comparison) string {
 	terms := AsIndexed(r, KeyColumns(r, "t"))
 	for i, part := range r.Key {
 		nulls := " NULLS LAST"
-		if part.NullsFirst {
+		if part.NullsFirst == (first == catalog.Less) {
 			nulls = " NULLS FIRST"
 		}
-		terms[i] += " USING " + part.Operator(inOrder(part, catalog.Less)) + nulls
+		terms[i] += " USING " + part.Operator(inOrder(part, first)) + nulls
 	}
 	return List(terms)
 }
