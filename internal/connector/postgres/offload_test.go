@@ -44,20 +44,6 @@ func (f *fixture) tick() side.Position {
 	return f.head()
 }
 
-// readOn drains a log until it fails, and then one that is opened where that ended.
-func (f *fixture) readOn(log side.Log, changes []side.Change, to side.Position) []side.Change {
-	f.Helper()
-	for through := changes[len(changes)-1].Position; ; {
-		batch, err := log.Next(f.ctx)
-		if err != nil {
-			f.require(side.Classify(err) == side.Passing, "the standby's failure is taken for the migration's: %v", err)
-			log.Close()
-			return append(changes, f.drain(f.openLog(through), to)...)
-		}
-		changes, through = append(changes, batch.Changes...), batch.Through
-	}
-}
-
 func (f *fixture) wantThePrimarysLog(got []side.Change) {
 	f.Helper()
 	f.config.URL = f.url(pgtest.Migrator) + "&tidemark_standbys=none"
@@ -134,7 +120,9 @@ func TestLogGoesOnFromThePrimaryWhateverBefallsTheStandby(t *testing.T) {
 			log, changes := f.tap(standby, f.start)
 			harm(standby)
 			f.exec("UPDATE acct SET note = 'y'")
-			f.wantThePrimarysLog(f.readOn(log, changes, f.tick()))
+			changes = append(changes, f.drain(log, f.tick())...)
+			log.Close()
+			f.wantThePrimarysLog(changes)
 		})
 	}
 }

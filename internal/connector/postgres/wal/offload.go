@@ -16,7 +16,7 @@ import (
 )
 
 // A Log always opens on the primary. Once it has caught up it moves to a tap, if there is a standby, and from
-// then on only skips the primary's slot ahead. Any trouble ends the Log, and the next one opens on the primary again.
+// then on only skips the primary's slot ahead. Any trouble ends the Log, and the Reader opens the next on the primary again.
 const (
 	caughtUpBytes = 16 << 20
 	offloadGap    = time.Second
@@ -32,7 +32,13 @@ const (
 	skipGap = 15 * time.Second
 )
 
-var errBacklog = errors.New("one stream cannot catch up, so the primary will read the backlog in windows")
+var (
+	// errLeftTap ends a Log for a reason that the primary need not share.
+	errLeftTap = errors.New("the log is no longer decoded on a standby")
+	errBacklog = fmt.Errorf("%w: one stream cannot catch up, so the primary will read the backlog in windows", errLeftTap)
+
+	errOtherPrimary = errors.New("the primary has changed, or has lost the replication slot")
+)
 
 // offload makes a tap for the reader to move to, and watches over it until the Log ends.
 func (l *Log) offload(ctx context.Context) {
@@ -125,7 +131,7 @@ func (l *Log) blame(ctx context.Context, t *tap, err error) error {
 		return err
 	}
 	l.source.Standbys.DecoderFailed(ctx, t.server, err)
-	return fmt.Errorf("the standby %s: %s", t.server.Address, err.Error())
+	return fmt.Errorf("%w: the standby %s: %s", errLeftTap, t.server.Address, err.Error())
 }
 
 // followTap reads from a tap for good.
@@ -186,7 +192,7 @@ func (s Slot) flushedSince(ctx context.Context, started time.Time) (flushed pglo
 		       pg_postmaster_start_time() = $2 AND EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1 AND wal_status <> 'lost')`,
 		s.Name, started).Scan(&flushed, &same)
 	if err == nil && !same {
-		err = errors.New("the primary has changed, or has lost the replication slot")
+		err = errOtherPrimary
 	}
 	return flushed, err
 }

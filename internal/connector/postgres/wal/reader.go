@@ -2,18 +2,21 @@ package wal
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// Reader implements side.Log. It takes a new Log whenever a look ahead has used one up.
+// Reader implements side.Log. It takes a new Log whenever a look ahead has used one up, or a standby has been given up.
+// That goes on after the last batch, where a new Reader would start from the slowest lane.
 type Reader struct {
+	// request.After is the end of the last batch.
 	request side.LogRequest
 	log     atomic.Pointer[Log]
 	closed  atomic.Bool
 	ahead   foresight
-	// spent says that log has run past request.After.
+	// spent says that log cannot go on from there.
 	spent bool
 }
 
@@ -30,23 +33,18 @@ func NewReader(ctx context.Context, source Source, request side.LogRequest) (*Re
 
 // Next returns the next batch once queries can see all of its transactions.
 func (r *Reader) Next(ctx context.Context) (side.LogBatch, error) {
-	if r.spent {
-		if err := r.rewind(ctx); err != nil {
-			return side.LogBatch{}, err
-		}
-	}
-	l := r.log.Load()
-	b, err := l.take(ctx)
+	b, err := r.take(ctx)
 	if err != nil {
 		return side.LogBatch{}, err
 	}
+	l := r.log.Load()
 	gone, err := l.source.finish(ctx, b, &l.snapshot, &l.births)
 	if err != nil {
 		return side.LogBatch{}, err
 	}
 	if open := b.acquit(gone); len(open) > 0 {
 		if r.ahead.through.Before(b.doubted[len(b.doubted)-1]) {
-			r.spent, r.request.After = true, b.Through
+			r.spent = true
 			if r.ahead, err = l.foresee(ctx, b); err != nil {
 				return side.LogBatch{}, err
 			}
@@ -58,18 +56,40 @@ func (r *Reader) Next(ctx context.Context) (side.LogBatch, error) {
 	if b.undo(gone, l.after); !b.Through.Before(r.ahead.through) {
 		r.ahead = foresight{}
 	}
+	r.request.After = b.Through
 	return b.LogBatch, context.Cause(l.term)
 }
 
+func (r *Reader) take(ctx context.Context) (*batch, error) {
+	for {
+		if r.spent {
+			if err := r.rewind(ctx); err != nil {
+				return nil, err
+			}
+		}
+		b, err := r.log.Load().take(ctx)
+		if r.spent = errors.Is(err, errLeftTap); !r.spent || r.closed.Load() {
+			return b, err
+		}
+	}
+}
+
+// rewind fails if the primary has changed or restarted. Only the opening of a Reader checks that it has all that was replayed.
 func (r *Reader) rewind(ctx context.Context) error {
 	old := r.log.Load()
 	old.Close()
 	if err := context.Cause(old.term); err != nil {
 		return err
 	}
+	if _, err := old.source.Slot.flushedSince(ctx, old.primaryStarted); err != nil {
+		return err
+	}
 	log, err := open(ctx, old.source, r.request)
 	if err != nil {
 		return err
+	} else if !log.primaryStarted.Equal(old.primaryStarted) {
+		log.Close()
+		return errOtherPrimary
 	}
 	if r.log.Store(log); r.closed.Load() {
 		log.Close()
