@@ -48,3 +48,18 @@ The latencies disagree with each other: -10% in one series and +42% in another, 
 With 900 tables, the schema check every 2 s and the rehearsal every 5 s took more of the primary than the log did, about an eighth of a core on a loaded machine. Their results are now kept under a version of the catalogs:
 the count and the sum of `xmin` of their rows. That still reads every row, about 15 ms for 900 tables. The statistics counters would be free, but they trail a commit by up to a second, and a switch must not.
 In `BenchmarkManyTables`, whose five calls include the first, a description went from 56 to 74 ms to 47 to 49, and a rehearsal from 142 to 149 ms to 66 to 73. A start describes the tables 6 times where it did 21.
+
+## Going back to the primary without stopping the lanes
+
+[At the peak](where-the-time-goes.md) a standby without `hot_standby_feedback` ended the reader four times in twelve minutes. Each time the feed began again at its slowest lane's proof, and the other shards had nothing to do until it had come back to them.
+So the primary's slot does not always spare the standby's. We infer, and have not shown, that replay's lag is the cause. A slot takes up one record of running transactions at a time and ignores the next until that is confirmed,
+so under a lag of tens of seconds the primary's slot, which is skipped ahead, can let go of catalog rows that the standby's still claims.
+
+| Option | Verdict |
+|---|---|
+| Ask for `hot_standby_feedback` | It lets any query on the standby hold back the primary's vacuum, and does nothing for a standby that lags or crashes |
+| Skip the primary's slot only as far as the standby's restart point | Not built. It keeps more log, and it too meets only the conflict |
+| **The reader opens the next log itself, after its last batch** | Chosen. The lanes keep their queues and their spilled changes, whatever befell the standby |
+
+It does so only while the primary is the same running server, since only a feed's opening checks the bookmark. The primary still reads from its slot's restart point to that batch, which was not timed under load.
+`TestLogGoesOnFromThePrimaryWhateverBefallsTheStandby` now wants no error from the reader.
