@@ -36,3 +36,16 @@ func TestTableJoinsAtTheSameCostHoweverManyHaveJoined(t *testing.T) {
 		f.require(late < early*5/4, "ten of the first tables read %d rows, and ten of the last %d", early, late)
 	})
 }
+
+func TestBusyTablesKeepNoOtherFromJoining(t *testing.T) {
+	t.Parallel()
+	f := unprepared(t, sharedDatabase(t), "DO $$BEGIN FOR i IN 1..20 LOOP EXECUTE format('CREATE TABLE t%s (id int PRIMARY KEY)', i); END LOOP; END$$")
+	writer := f.session(pgtest.App).do("BEGIN; DO $$BEGIN FOR i IN 1..20 BY 2 LOOP EXECUTE format('INSERT INTO t%s VALUES (1)', i); END LOOP; END$$")
+	done := make(chan error, 1)
+	go func() { done <- f.side.Prepare(f.ctx) }()
+	const guarded = "SELECT count(*) FROM pg_trigger WHERE tgname = 'tidemark_fence'"
+	f.await("(" + guarded + ") = 10")
+	writer.do("COMMIT")
+	f.ok(<-done)
+	f.want(guarded, "20")
+}

@@ -18,6 +18,12 @@ const restsPerWait = 10
 
 var betweenLockWaits = retry.Pace{First: 200 * time.Millisecond, Longest: 1600 * time.Millisecond}
 
+// A try that does not queue waits for glance, the least that the server can. Rounds of those go on while one in glancesPerTable succeeds.
+const (
+	glance          = time.Millisecond
+	glancesPerTable = 16
+)
+
 // The locks that stand in the way of making a trigger, and of dropping one. Autovacuum's gives way by itself.
 const (
 	users   = "l.mode <> 'ShareUpdateExclusiveLock'"
@@ -159,6 +165,10 @@ func unlessBusy(err error) error {
 // parameters are the migration, the table, and the milliseconds that it may wait.
 // After a failure it tries again only once the rivals of that time have ended, so a long transaction costs the application one wait.
 func (s State) eachTable(ctx context.Context, tables []uint32, rivals, sql string) error {
+	tables, err := s.eachFreeTable(ctx, tables, sql)
+	if err != nil {
+		return err
+	}
 	for _, table := range tables {
 		var failed time.Time
 		err := betweenLockWaits.Until(ctx, func() (bool, error) {
@@ -183,6 +193,23 @@ func (s State) eachTable(ctx context.Context, tables []uint32, rivals, sql strin
 		}
 	}
 	return nil
+}
+
+// eachFreeTable goes round the tables for those that nobody is using just then, and returns the rest.
+// The application does not queue behind such a try, so a failure needs no rest after it.
+func (s State) eachFreeTable(ctx context.Context, tables []uint32, sql string) ([]uint32, error) {
+	for pays := !s.ousts; pays && len(tables) > 1; {
+		var busy []uint32
+		for _, table := range tables {
+			if err := s.tryTable(ctx, sql, table, glance); Code(err) == LockNotAvailable {
+				busy = append(busy, table)
+			} else if err != nil {
+				return nil, err
+			}
+		}
+		pays, tables = (len(tables)-len(busy))*glancesPerTable >= len(tables), busy
+	}
+	return tables, nil
 }
 
 // Ousting returns a State for tables that a restore has opened.
