@@ -117,7 +117,8 @@ END $$;
 -- A transaction that takes no new lock hears of a new guard only once the server's queue of changes to the catalogs is half
 -- full, at 2,048, and then even while it is idle. Standbys replay that queue, so this reaches those that Tidemark cannot.
 -- It also reaches a superuser's session, which is not ended, and may have set a role that is fenced.
--- It is filled by steps, since a session is not told at all if the queue runs over first.
+-- It is filled by steps, since the sessions are told one after another, and not at all if the queue runs over first.
+-- No plan depends on what it changes. For each change to a function, every session would look through all its prepared statements.
 CREATE OR REPLACE PROCEDURE _tidemark.wake_standby_sessions(migration_id text) LANGUAGE plpgsql AS $$
 BEGIN
     IF NOT EXISTS (TABLE _tidemark.streaming_standbys) AND NOT EXISTS (
@@ -127,10 +128,12 @@ BEGIN
         RETURN;
     END IF;
     FOR step IN 1..10 LOOP
-        PERFORM set_config('synchronous_commit', 'local', true), pg_sleep(0.001), _tidemark.hold(migration_id);
-        FOR change IN 1..128 LOOP -- each makes two entries
-            ALTER FUNCTION _tidemark.discard_plans() COST 100;
-        END LOOP;
+        PERFORM set_config('synchronous_commit', 'local', true), pg_sleep(0.01), _tidemark.hold(migration_id);
+        CREATE TEXT SEARCH CONFIGURATION _tidemark.filler (PARSER = pg_catalog.default);
+        -- Each of these 126 mappings makes one entry now, and one as it is dropped.
+        EXECUTE 'ALTER TEXT SEARCH CONFIGURATION _tidemark.filler ADD MAPPING FOR word, url, host, file, email, tag, blank WITH '
+                || array_to_string(array_fill('pg_catalog.simple'::text, ARRAY[18]), ', ');
+        DROP TEXT SEARCH CONFIGURATION _tidemark.filler;
         COMMIT;
     END LOOP;
 END $$;
