@@ -26,7 +26,8 @@ type scanTurns struct {
 	count        atomic.Int32
 
 	counting sync.Mutex
-	settled  time.Time
+	// counted is when the connections were last counted, and settled when that last showed that no turn can be added.
+	counted, settled time.Time
 }
 
 func newScanTurns(tight, roomy *pgxpool.Pool) *scanTurns {
@@ -72,11 +73,14 @@ func (t *scanTurns) take(ctx context.Context) error {
 func (t *scanTurns) adjust(ctx context.Context) error {
 	count := t.count.Load()
 	wanted := len(t.free) == 0 && count < scanConnections
-	if time.Since(t.settled) < spareCountLife || !wanted && count == ReadConnections {
+	if time.Since(t.settled) < spareCountLife || !wanted && (count == ReadConnections || time.Since(t.counted) < spareCountLife) {
 		return nil
 	}
 	var spare int
 	err := t.tight.QueryRow(ctx, spareConnections).Scan(&spare)
+	if spare >= 0 { // A server that is short gets its connections back without delay.
+		t.counted = time.Now()
+	}
 	switch {
 	case err != nil:
 	case spare > 0 && wanted:
