@@ -49,3 +49,23 @@ func TestBusyTablesKeepNoOtherFromJoining(t *testing.T) {
 	f.ok(<-done)
 	f.want(guarded, "20")
 }
+
+func TestGuardsCostASessionNoPlanForEachTable(t *testing.T) {
+	f := parallel(t, "DO $$BEGIN FOR i IN 1..20 LOOP EXECUTE format('CREATE TABLE t%s (id int PRIMARY KEY)', i); END LOOP; END$$")
+	f.admin("GRANT SELECT ON pg_backend_memory_contexts TO PUBLIC; GRANT EXECUTE ON FUNCTION pg_get_backend_memory_contexts TO PUBLIC")
+	for _, user := range []string{pgtest.App, pgtest.Migrator} {
+		writer := f.session(user)
+		plansAfter := func(first, last int) (plans int) {
+			for i := first; i <= last; i++ {
+				writer.do(fmt.Sprint("DELETE FROM t", i))
+			}
+			f.ok(writer.conn.QueryRow(f.ctx, "SELECT count(*) FROM pg_backend_memory_contexts WHERE name = 'CachedPlanSource' AND ident NOT LIKE 'DELETE%'").Scan(&plans))
+			return plans
+		}
+		early, late := plansAfter(1, 2), plansAfter(3, 20)
+		f.require(late == early, "%s has %d plans after 2 tables, and %d after 20", user, early, late)
+		if user == pgtest.App {
+			f.cutOver()
+		}
+	}
+}

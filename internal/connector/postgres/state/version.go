@@ -26,7 +26,7 @@ var versionQuery = `
 // What a function or an event trigger depends on changes with its own row.
 func versionedRows() string {
 	only := map[string]string{
-		"pg_proc":          " WHERE (proname = 'guard' AND pronamespace = to_regnamespace('_tidemark')) IS NOT TRUE",
+		"pg_proc":          " WHERE (proname IN ('guard', 'guard_is_due') AND pronamespace = to_regnamespace('_tidemark')) IS NOT TRUE",
 		"pg_event_trigger": " WHERE NOT (evtname ^@ 'tidemark_fence_' AND evtenabled = 'O')",
 		"pg_depend":        " WHERE classid NOT IN ('pg_proc'::regclass, 'pg_event_trigger'::regclass)",
 	}

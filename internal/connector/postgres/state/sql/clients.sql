@@ -18,11 +18,13 @@ BEGIN ATOMIC
     SELECT set_config(memo, concat(current_setting(memo, true), entry), false);
 END;
 
--- The text by which a live side's guard calls that. A session keeps a memo of what it has noted, and stops once that is long.
-CREATE OR REPLACE FUNCTION _tidemark.noting_clients(m _tidemark.migration) RETURNS text LANGUAGE sql STABLE
-RETURN format($$
-    IF (pg_catalog.strpos(pg_catalog.current_setting(%2$L, true), %3$s) OPERATOR(pg_catalog.>) 0
-        OR pg_catalog.length(pg_catalog.current_setting(%2$L, true)) OPERATOR(pg_catalog.>) 500) IS NOT TRUE THEN
-        PERFORM _tidemark.note_client(%1$L, %2$L, %3$s);
-    END IF;$$, m.app_users, 'tidemark.noted_' || m.id,
-    $$pg_catalog.concat('(', pg_catalog.current_setting('TimeZone'), ' ', pg_catalog.current_setting('search_path'), ')')$$);
+-- The texts by which a live side's guard tells that a note is due, and makes it. A session keeps a memo of what it has noted, and stops once that is long.
+DROP FUNCTION IF EXISTS _tidemark.noting_clients;
+CREATE FUNCTION _tidemark.noting_clients(m _tidemark.migration, OUT due text, OUT call text) LANGUAGE sql STABLE
+BEGIN ATOMIC
+    SELECT format($$(pg_catalog.strpos(pg_catalog.current_setting(%1$L, true), %2$s) OPERATOR(pg_catalog.>) 0
+                     OR pg_catalog.length(pg_catalog.current_setting(%1$L, true)) OPERATOR(pg_catalog.>) 500) IS NOT TRUE$$, memo, entry),
+           format('_tidemark.note_client(%L, %L, %s)', m.app_users, memo, entry)
+    FROM (VALUES ('tidemark.noted_' || m.id,
+        $$pg_catalog.concat('(', pg_catalog.current_setting('TimeZone'), ' ', pg_catalog.current_setting('search_path'), ')')$$)) AS texts (memo, entry);
+END;

@@ -20,12 +20,20 @@ END $$;
 
 -- The write guard has its owner's rights, to note a TRUNCATE. On a live side it sets no search path, which would slow each statement.
 -- If lenient, transactions that have already written may go on. A subscription's worker has no query, and is never exempt.
+-- A session compiles a trigger's function anew for each table, and looks through all those plans whenever any table is analyzed.
+-- So the triggers first ask guard_is_due, a plain function that is compiled once. See journal/a-guard-for-each-table.md.
 CREATE OR REPLACE FUNCTION _tidemark.define_guard(m _tidemark.migration, lenient boolean) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE note text := 'BEGIN IF TG_OP OPERATOR(pg_catalog.=) ''TRUNCATE''::pg_catalog.text THEN PERFORM _tidemark.note_truncation(TG_RELID); END IF;';
+DECLARE
+    note text := 'BEGIN IF TG_OP OPERATOR(pg_catalog.=) ''TRUNCATE''::pg_catalog.text THEN PERFORM _tidemark.note_truncation(TG_RELID); END IF;';
+    client record := _tidemark.noting_clients(m);
 BEGIN
+    EXECUTE format('CREATE OR REPLACE FUNCTION _tidemark.guard_is_due() RETURNS boolean LANGUAGE plpgsql AS %L', format('BEGIN RETURN %s; END', CASE WHEN m.step = 4
+        THEN _tidemark.in_another_run(m) || ' OR ' || client.due
+        ELSE format($due$(pg_catalog.current_setting('session_authorization') OPERATOR(pg_catalog.=) %L::pg_catalog.text AND pg_catalog.current_query() IS NOT NULL
+                       AND (pg_catalog.current_setting('tidemark.gateway', true) OPERATOR(pg_catalog.=) 'on'::pg_catalog.text) IS NOT TRUE) IS NOT TRUE$due$, m.own_user) END));
     EXECUTE 'CREATE OR REPLACE FUNCTION _tidemark.guard() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER ' || CASE WHEN m.step = 4
         THEN format('AS %L', note || format(' IF %s THEN PERFORM _tidemark.await_confirmation(NULL); END IF;', _tidemark.in_another_run(m))
-                             || _tidemark.noting_clients(m) || ' RETURN NULL; END')
+                             || format(' IF %s THEN PERFORM %s; END IF; RETURN NULL; END', client.due, client.call))
         ELSE format('SET search_path = pg_catalog, pg_temp AS %L', note || format($guard$
             IF current_query() IS NOT NULL THEN %s END IF;
             IF pg_current_xact_id_if_assigned() < %L::xid8 THEN RETURN NULL; END IF;
@@ -103,7 +111,7 @@ END $$;
 CREATE OR REPLACE FUNCTION _tidemark.install_guards() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM _tidemark.define_wait(m), _tidemark.define_guard(m, false), _tidemark.define_read_guard(m) FROM _tidemark.migration m;
-    GRANT EXECUTE ON FUNCTION _tidemark.guard, _tidemark.read_guard TO PUBLIC;
+    GRANT EXECUTE ON FUNCTION _tidemark.guard, _tidemark.guard_is_due, _tidemark.read_guard TO PUBLIC;
     PERFORM _tidemark.set_keepers(false); -- earlier formats had others
     PERFORM _tidemark.set_keepers(step NOT IN (4, 6)), _tidemark.admit_dumps() FROM _tidemark.migration;
 END $$;
@@ -146,7 +154,7 @@ SELECT stxrelid AS member FROM pg_statistic_ext WHERE stxnamespace = '_tidemark'
 CREATE OR REPLACE FUNCTION _tidemark.unguarded_of(roots oid[]) RETURNS TABLE (root oid, member oid) LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
 BEGIN
     RETURN QUERY SELECT t.root, t.member FROM _tidemark.members_of(roots) AS t
-    WHERE (SELECT tgenabled FROM pg_catalog.pg_trigger WHERE (tgrelid, tgname) = (t.member, 'tidemark_fence')) IS DISTINCT FROM 'A'
+    WHERE (SELECT tgenabled = 'A' AND (t.member = t.root OR tgqual IS NULL) FROM pg_catalog.pg_trigger WHERE (tgrelid, tgname) = (t.member, 'tidemark_fence')) IS NOT TRUE
        OR (SELECT relkind FROM pg_catalog.pg_class WHERE oid = t.member) = 'r'
           AND (SELECT tgenabled FROM pg_catalog.pg_trigger WHERE (tgrelid, tgname) = (t.member, 'tidemark_fence_feed')) IS DISTINCT FROM 'R'
        OR (SELECT true FROM _tidemark.read_guarded g WHERE g.member = t.member) IS NULL;
@@ -169,6 +177,7 @@ END $$;
 
 -- A statement trigger fires only on the table that the statement names, so each partition has its own. A row trigger
 -- passes to new partitions, and covers them until they have. A subscription fires only row triggers, in the replica role.
+-- A partition's own trigger asks no question first, since it must note every TRUNCATE.
 -- The application's writes queue behind CREATE TRIGGER, so that comes last, and soon gives up.
 CREATE OR REPLACE FUNCTION _tidemark.add_guard(member regclass, patience_ms int) RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
 BEGIN
@@ -176,7 +185,7 @@ BEGIN
     PERFORM _tidemark.add_read_guard(member);
     IF EXISTS (SELECT FROM pg_class WHERE oid = member AND relkind = 'p' AND NOT relispartition) THEN
         -- Each has a name of its own, or the table could not be attached to another. One that was restored keeps its old number.
-        EXECUTE format('CREATE OR REPLACE TRIGGER %I AFTER INSERT ON %s FOR EACH ROW EXECUTE FUNCTION _tidemark.guard()',
+        EXECUTE format('CREATE OR REPLACE TRIGGER %I AFTER INSERT ON %s FOR EACH ROW WHEN (_tidemark.guard_is_due()) EXECUTE FUNCTION _tidemark.guard()',
                        (SELECT coalesce(min(tgname::text), concat('tidemark_fence_rows_', member::oid)) FROM pg_trigger WHERE tgrelid = member AND tgname ~ '^tidemark_fence_rows(_[0-9]+)?$'), member);
     ELSIF EXISTS (SELECT FROM pg_class WHERE oid = member AND relkind = 'r') THEN
         EXECUTE format('CREATE OR REPLACE TRIGGER tidemark_fence_feed AFTER INSERT OR UPDATE OR DELETE ON %s
@@ -184,8 +193,9 @@ BEGIN
                         ALTER TABLE %1$s ENABLE REPLICA TRIGGER tidemark_fence_feed', member);
     END IF;
     EXECUTE format('CREATE OR REPLACE TRIGGER tidemark_fence BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s
-                    FOR EACH STATEMENT EXECUTE FUNCTION _tidemark.guard();
-                    ALTER TABLE ONLY %1$s ENABLE ALWAYS TRIGGER tidemark_fence', member);
+                    FOR EACH STATEMENT %s EXECUTE FUNCTION _tidemark.guard();
+                    ALTER TABLE ONLY %1$s ENABLE ALWAYS TRIGGER tidemark_fence',
+                   member, (SELECT 'WHEN (_tidemark.guard_is_due())' FROM pg_class WHERE oid = member AND NOT relispartition));
 END $$;
 
 -- The application's reads and writes queue behind DROP TRIGGER, so it soon gives up.
