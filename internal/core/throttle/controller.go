@@ -15,17 +15,22 @@ const (
 	// Work starts at startShares times the least, if production's requests show how they fared without it.
 	startShares = 16
 	// In a tick the share's logarithm rises by gain if the queues have all of their room left, and ever more gently as that runs out. It moves within these bounds.
-	gain, mostRise, mostFall = 0.15, 0.2, 0.7
+	gain, mostRise, waryRise, mostFall = 0.15, 0.2, 0.04, 0.7
 	// The share grows to at most slack times what the work has used in about the last usedMemory ticks.
 	slack, usedMemory = 3, 3
 
 	// A sounding holds the work at the least share. It lets the queues drain, and then measures them.
 	drainTicks, soundingTicks = 3, 8
+	// It measures again, up to so many times, while they are still falling: a compaction or a backlog outlasts the work that caused it.
+	mostRepeats = 10
 	// There is one after so many ticks, and whenever the share has been halved twice or production's load has fallen.
 	soundingGap, twiceHalved = 150, 0.25
 
 	// A share that does harm twice within soundingGap leaves a ceiling at belowHarm of it. That rises ever faster, by creep more in each tick.
 	belowHarm, creep = 0.6, 0.0001
+
+	// Trials are made only where the queues' jitter is over noisy times the allowed growth.
+	noisy = 1.2
 )
 
 // The kinds of production's requests.
@@ -80,7 +85,8 @@ type Decision struct {
 // Controller gives bulk work as much of the live side's time as production's queues allow. It is a value, and the zero Controller is ready.
 //
 // The queues may be longer than they were at the latest sounding by the allowed growth and twice their jitter. The share
-// rises while they are shorter than that, and falls in proportion while they are longer. A tailCheck finds what that lets through.
+// rises while they are shorter than that, and falls in proportion while they are longer. A tailCheck finds what that lets through,
+// and amid noise trials do.
 type Controller struct {
 	queues [kinds]queue
 	// share is 0 until there is a limit. highest is the most that it has been since the latest sounding.
@@ -96,7 +102,9 @@ type Controller struct {
 	former, regain float64
 	// sounding counts down a sounding's ticks, and worked counts those since.
 	sounding, worked int
+	repeats          int
 	tail             tailCheck
+	trials           trials
 	// blamed is the kind with the least room. cleared says that the latest sounding undid the braking before it.
 	blamed  int
 	cleared bool
@@ -109,12 +117,12 @@ func (c Controller) Step(o Observation) (Controller, Decision) {
 		q := c.queues[kind].hear(wait, undisturbed)
 		c.queues[kind], o.Full = q, o.Full || wait > 0 && min(q.last, q.earlier) > q.calmest+math.Log(fullQueue)
 	}
-	if o.Working && c.sounding == 0 {
+	if o.Working && c.sounding == 0 && !c.trials.dipping() {
 		c.used += (o.Used - c.used) / usedMemory
 		c.heaviest = max(c.heaviest, c.used)
 	}
 	if o.Job != c.job {
-		c.job, c.ceiling, c.warned, c.tail = o.Job, 0, 0, tailCheck{}
+		c.job, c.ceiling, c.former, c.warned, c.tail, c.trials = o.Job, 0, 0, 0, tailCheck{}, noTrials()
 	}
 	allowed := math.Log1p(o.MaxGrowth)
 	switch {
@@ -124,7 +132,7 @@ func (c Controller) Step(o Observation) (Controller, Decision) {
 		// Probes do not see a backlog in the application, so the work must not be the one to start it.
 		c.share, c.highest, c.sounding = LeastShare, LeastShare, soundingTicks
 	case c.share == 0:
-		c.share, c.highest = startShares*LeastShare, startShares*LeastShare
+		c.share, c.highest, c.trials = startShares*LeastShare, startShares*LeastShare, noTrials()
 	case !o.Working:
 	case c.sounding > 0:
 		c = c.sound(o, allowed)
@@ -132,7 +140,7 @@ func (c Controller) Step(o Observation) (Controller, Decision) {
 		c = c.steer(o, allowed)
 	}
 	if o.Working {
-		c = c.checkTail(o, allowed)
+		c = c.check(o, allowed)
 	}
 	return c, c.decision(o, undisturbed)
 }
@@ -140,16 +148,24 @@ func (c Controller) Step(o Observation) (Controller, Decision) {
 // Afresh forgets all but what production's queues were like.
 func (c Controller) Afresh() Controller { return Controller{queues: c.queues, used: c.used} }
 
-func (c Controller) checkTail(o Observation, allowed float64) Controller {
-	was := c.tail.ceiling
+// check keeps the share under the ceilings of the count of p99 and of the trials.
+func (c Controller) check(o Observation, allowed float64) Controller {
+	was, jitter := c.tail.ceiling+c.trials.ceiling, max(c.queues[Reads].jitter, c.queues[Writes].jitter)
 	var undone bool
-	c.tail.void = c.tail.void || o.Full
-	c.tail, undone = c.tail.step(o, allowed, max(c.queues[Reads].jitter, c.queues[Writes].jitter))
-	if c.cleared = c.cleared || undone; c.tail.ceiling > 0 && c.share > c.tail.ceiling {
-		c.share = max(c.tail.ceiling, LeastShare)
-		c.highest = c.share
+	c.tail, undone = c.tail.step(o, c.queues, allowed, jitter)
+	if jitter <= noisy*allowed && c.trials.ceiling == 0 || c.sounding > 0 || o.Full {
+		c.trials = c.trials.drop()
+	} else {
+		c.trials = c.trials.step(o, c.queues, allowed)
 	}
-	if was == 0 && c.tail.ceiling > 0 {
+	c.cleared = c.cleared || undone
+	for _, ceiling := range []float64{c.tail.ceiling, c.trials.ceiling} {
+		if ceiling > 0 && c.share > ceiling {
+			c.share = max(ceiling, LeastShare)
+			c.highest = c.share
+		}
+	}
+	if was == 0 && c.tail.ceiling+c.trials.ceiling > 0 {
 		c = c.noteHarm()
 	}
 	return c
@@ -167,7 +183,7 @@ func (c Controller) based() bool { return c.queues[Reads].based+c.queues[Writes]
 
 func (c Controller) decision(o Observation, undisturbed bool) Decision {
 	d := Decision{Share: c.share, Reason: Ample, Undisturbed: undisturbed}
-	if c.sounding > 0 {
+	if c.sounding > 0 || c.trials.orders() {
 		d.Share = LeastShare
 	}
 	switch d.Braking = c.share < c.used*slack/2; {
@@ -194,8 +210,8 @@ func (c Controller) steer(o Observation, allowed float64) Controller {
 			continue
 		}
 		stale = stale || q.based > 0 && q.isBelow(q.base)
-		if c.ceiling+c.tail.ceiling > 0 && q.isBelow(q.harmed) {
-			c.ceiling, c.tail, c.regain = 0, tailCheck{void: true}, c.former
+		if c.ceiling+c.tail.ceiling+c.trials.ceiling > 0 && q.isBelow(q.harmed) {
+			c.ceiling, c.tail, c.trials, c.regain = 0, tailCheck{void: true}, noTrials(), c.former
 		}
 	}
 	if c.warned = max(c.warned-1, 0); o.Full {
@@ -210,17 +226,30 @@ func (c Controller) steer(o Observation, allowed float64) Controller {
 	} else if c.share < min(most, c.regain) {
 		c.share *= math.Exp(mostRise)
 	} else if c.share < most {
-		c.share *= math.Exp(min(gain*room*room, mostRise))
+		c.share *= math.Exp(min(gain*room*room, c.fastestRise()))
 	}
 	if c.ceiling *= 1 + creep*float64(soundingGap-c.warned); c.ceiling > 0 {
 		c.share = min(c.share, c.ceiling)
 	}
 	c.share, c.highest, c.worked = max(c.share, LeastShare), max(c.highest, c.share), c.worked+1
 	if c.share == LeastShare && room < 0 || c.share < twiceHalved*c.highest || stale {
-		c.sounding = soundingTicks
-		for kind := range c.queues {
-			c.queues[kind].based = 0
-		}
+		return c.beginSounding(soundingTicks)
+	}
+	return c
+}
+
+// fastestRise is slow near a share that has done harm, since the work would be well past it before the queues showed that.
+func (c Controller) fastestRise() float64 {
+	if c.former > 0 && c.share > c.former {
+		return waryRise
+	}
+	return mostRise
+}
+
+func (c Controller) beginSounding(ticks int) Controller {
+	c.sounding = ticks
+	for kind, q := range c.queues {
+		c.queues[kind] = q.sound(c.repeats > 0)
 	}
 	return c
 }
@@ -230,6 +259,11 @@ func (c Controller) sound(o Observation, allowed float64) Controller {
 	if c.sounding--; c.sounding > 0 {
 		return c
 	}
+	if c.repeats < mostRepeats && (c.queues[Reads].isDraining() || c.queues[Writes].isDraining()) {
+		c.repeats++
+		return c.beginSounding(soundingTicks - drainTicks)
+	}
+	c.repeats = 0
 	helped := o.Full
 	if o.Full {
 		c.share = LeastShare

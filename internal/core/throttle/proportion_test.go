@@ -6,8 +6,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 // In these scenes the server has cores to spare, and the work's harm is in proportion to its share.
@@ -154,7 +152,11 @@ func TestHarmThatQueuesHideIsHeldNearTheLimit(t *testing.T) {
 			return atMost(1.15, middle)
 		},
 	} {
-		t.Run(name, func(t *testing.T) { knownbug.Expect(t, "the throttle misses its limit", "p99 grew", scene()) })
+		t.Run(name, func(t *testing.T) {
+			if err := scene(); err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }
 
@@ -168,9 +170,7 @@ func TestLatencyThatTheWorkDoesNotCauseCostsItLittle(t *testing.T) {
 		_, share := p.run(time.Minute)
 		return share / p.appetite
 	})
-	var verdict error
 	if middle < 0.75 {
-		verdict = fmt.Errorf("the work ran at %.2f of its rate", middle)
+		t.Errorf("the work ran at %.2f of its rate", middle)
 	}
-	knownbug.Expect(t, "the throttle brakes for harm of other origin", "the work ran at", verdict)
 }

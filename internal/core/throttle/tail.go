@@ -3,51 +3,62 @@ package throttle
 import "math"
 
 const (
-	// With each count of p99 within its limit, the ceiling rises by leastLift, or by mostLift if there is much room.
-	leastLift, mostLift = 1.1, 2
-	// What is left for the work, where other causes have used up the allowed growth, is leftPart of that.
+	// With each count of p99 within its limit, the ceiling rises by leastLift, by roomLift more if all of the allowed growth is left, and by mostLift at most.
+	leastLift, roomLift, mostLift = 1.1, 0.7, 2
+	// A count over its limit cuts the share in proportion, to between these parts.
+	deepestCut, lightestCut = 0.125, 0.5
+	// Where other causes have used up the allowed growth, the work may add leftPart of what they did, up to the allowed growth.
 	leftPart = 0.1
 )
 
-// tailCheck is the slow, outer check. It compares p99 with that from before the migration, so that replay's share counts, and halves
+// tailCheck is the slow, outer check. It compares p99 with that from before the migration, so that replay's share counts, and cuts
 // a ceiling on the work while it is over the limit. Growths are logarithms.
 type tailCheck struct {
 	// ceiling is 0 for none.
 	ceiling float64
 	// used adds up the share over the ticks of the present count, which is void if production's load has changed meanwhile.
-	used, ticks float64
-	void        bool
-	// over counts the counts in a row that were over the limit.
-	over int
-	// The halvings began at this share and growth.
+	used, ticks   float64
+	void, stalled bool
+	// doubted says that the last count was over the limit, and was let pass.
+	doubted bool
+	// from is 0 unless a cut is being judged. It began at this share, with this growth, and with the queues at these levels.
 	from, grown float64
+	levels      [kinds]float64
 	// excused is growth that two halvings have not lessened.
 	excused float64
 }
 
-// step takes a tick of work, and reports whether it undid two halvings.
-func (t tailCheck) step(o Observation, allowed, jitter float64) (_ tailCheck, undone bool) {
-	if t.used, t.ticks = t.used+o.Used, t.ticks+1; o.Tail == 0 {
+// step takes a tick of work, and reports whether it undid a cut.
+func (t tailCheck) step(o Observation, queues [kinds]queue, allowed, jitter float64) (_ tailCheck, undone bool) {
+	t.used, t.ticks, t.void = t.used+o.Used, t.ticks+1, t.void || o.Full
+	if t.stalled = t.stalled || queues[Reads].leapt() || queues[Writes].leapt(); o.Tail == 0 {
 		return t, false
 	}
-	growth, share, limit := math.Log(o.Tail), max(t.used/t.ticks, LeastShare), max(allowed, t.excused)
+	// Harm that the jitter hides from a count is left to the trials.
+	limit := max(allowed+2*max(jitter-allowed, 0), t.excused)
+	growth, share, deep := math.Log(o.Tail), max(t.used/t.ticks, LeastShare), max(t.from*twiceHalved, LeastShare)
+	next := tailCheck{ceiling: t.ceiling, excused: t.excused}
 	switch {
 	case t.void:
-		t.over = 0
 	case growth <= limit:
-		t.over, t.excused = 0, min(t.excused, growth+2*allowed)
-		if t.ceiling *= min(leastLift+(limit-growth)/allowed/2, mostLift); t.ceiling > slack*share {
-			t.ceiling = 0
+		next.excused = min(t.excused, growth+2*allowed+jitter)
+		if next.ceiling *= min(leastLift+roomLift*(limit-growth)/allowed, mostLift); next.ceiling > slack*share {
+			next.ceiling = 0
 		}
-	case t.over == 0 && t.ceiling == 0: // One count may have met a stall.
-		t.over = 1
-	case t.over == 2:
-		t.over, t.ceiling = 3, share/2
-	case t.over == 3 && t.grown-growth < allowed/2+jitter:
-		t.over, t.ceiling, t.excused, undone = 0, t.from, growth+leftPart*allowed+jitter/2, true
+	case !t.doubted && t.ceiling == 0 && (t.stalled || growth < limit+2*jitter):
+		next.doubted = true
+	case t.from > 0 && t.ceiling > deep:
+		next.ceiling, next.from, next.grown, next.levels = deep, t.from, t.grown, t.levels
+	case t.from > 0 && !t.helped(growth, queues, allowed/4+jitter):
+		next.ceiling, next.excused, undone = t.from, growth+min(leftPart*growth, allowed)+jitter/2, true
 	default:
-		t.over, t.ceiling, t.from, t.grown = 2, share/2, share, growth
+		next.ceiling = max(share*max(min(limit/growth, lightestCut), deepestCut), LeastShare)
+		next.from, next.grown, next.levels = share, growth, [kinds]float64{queues[Reads].level, queues[Writes].level}
 	}
-	t.used, t.ticks, t.void = 0, 0, false
-	return t, undone
+	return next, undone
+}
+
+// helped also asks the queues, since harm that outlasts the work sets the p99 of the count after a cut.
+func (t tailCheck) helped(growth float64, queues [kinds]queue, least float64) bool {
+	return t.grown-growth >= least || queues[Reads].isBelow(t.levels[Reads]) || queues[Writes].isBelow(t.levels[Writes])
 }
