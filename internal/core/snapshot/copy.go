@@ -5,10 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/base/private"
 	"github.com/tidemark/tidemark/internal/base/retry"
@@ -37,19 +34,17 @@ type Copier struct {
 	Moved func()
 }
 
-// Load is a Handler. It holds each shard's part of the chunk until replay has
+// Divide is a Divider. It holds each shard's part of the chunk until replay has
 // reached the high watermark there. From then on a row is either current or has
 // been written by replay, and the shard discards the second kind.
-func (c Copier) Load(ctx context.Context, chunk side.Chunk) (plan.Tally, error) {
+func (c Copier) Divide(ctx context.Context, chunk side.Chunk) (shares []Share, _ error) {
 	if err := c.accuseVanished(ctx, chunk.Vanished); err != nil || len(chunk.Entries) == 0 {
-		return plan.Tally{}, err
+		return nil, err
 	}
 	if i := slices.IndexFunc(chunk.Entries, func(e side.Entry) bool { return e.Row == nil }); i >= 0 {
 		key := private.Data(c.Table.AppendKeyJSON(nil, chunk.Entries[i].Key))
-		return plan.Tally{}, private.Errorf("key %s of table %q cannot be read: %s", key, c.Table.Name, chunk.Entries[i].Problem)
+		return nil, private.Errorf("key %s of table %q cannot be read: %s", key, c.Table.Name, chunk.Entries[i].Problem)
 	}
-	var discarded atomic.Int64
-	group, ctx := errgroup.WithContext(ctx)
 	layout := c.Target.Layout()
 	parts, high := c.scatter(layout, chunk.Entries), chunk.High
 	// If all began at part 0, the workers would load the same few shards at a time.
@@ -64,17 +59,36 @@ func (c Copier) Load(ctx context.Context, chunk side.Chunk) (plan.Tally, error) 
 		if !c.Job.HasShard(shard) {
 			continue
 		}
-		group.Go(func() error {
+		if len(entries) < len(chunk.Entries) {
+			detach(entries)
+		}
+		shares = append(shares, Share{Bytes: bytesOf(entries), Do: func() (tally plan.Tally, err error) {
 			hold := func() error { return plan.Blame(c.Hold.AwaitPart(ctx, part, c.Job.Generation, high), false, shard) }
-			return c.Window.turn(ctx, part, hold, func() error {
+			err = c.Window.turn(ctx, part, hold, func() error {
 				n, err := c.load(ctx, side.Load{Shard: shard, Generation: c.Job.ID, Table: c.Table, Entries: entries, Moved: c.Moved})
-				discarded.Add(int64(n))
+				tally.Discarded = int64(n)
 				return plan.Blame(err, false, shard)
 			})
-		})
+			return tally, err
+		}})
 	}
-	err := group.Wait()
-	return plan.Tally{Discarded: discarded.Load()}, err
+	return shares, nil
+}
+
+// detach moves some of a chunk's rows to memory of their own, so that a shard which is behind keeps no other's.
+func detach(entries []side.Entry) {
+	size := 0
+	for i := range entries {
+		size += len(entries[i].Key) + len(entries[i].Row)
+	}
+	own := make([]byte, 0, size)
+	keep := func(data []byte) []byte {
+		own = append(own, data...)
+		return slices.Clip(own[len(own)-len(data):])
+	}
+	for i := range entries {
+		entries[i].Key, entries[i].Row = keep(entries[i].Key), keep(entries[i].Row)
+	}
 }
 
 // accuseVanished has keys judged that no sweep would meet, since neither side has their rows.

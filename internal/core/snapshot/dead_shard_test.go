@@ -47,7 +47,7 @@ func TestCopyGoesOnBesideADeadShard(t *testing.T) {
 		copier := snapshot.Copier{Target: p.Standby, Job: plan.Job{ID: 1, Generation: 1}, Table: p.Table, Window: snapshot.NewWindow(p.Live.Layout(), p.Standby.Layout(), 1, 1), Hold: back}
 		var copying sync.WaitGroup
 		copying.Go(func() {
-			p.Must(copier.Window.NewWalk(side.Range{}).Run(t.Context(), p.Live, side.ScanRequest{Table: p.Table, MaxBytes: 1 << 20}, unpaced, copier.Load))
+			p.Must(copier.Window.NewWalk(side.Range{}).RunDivided(t.Context(), p.Live, side.ScanRequest{Table: p.Table, MaxBytes: 1 << 20}, unpaced, copier.Divide))
 		})
 		time.Sleep(time.Minute)
 		var stood error

@@ -52,7 +52,7 @@ func race(t *testing.T, without memside.Rule, hold bool) (wrong []string) {
 	walk := snapshot.NewWalk(side.Range{}, 3)
 	var copying sync.WaitGroup
 	copying.Go(func() {
-		p.Must(walk.Run(t.Context(), p.Live, side.ScanRequest{Table: p.Table, MaxBytes: 1 << 20}, unpaced, copier.Load))
+		p.Must(walk.RunDivided(t.Context(), p.Live, side.ScanRequest{Table: p.Table, MaxBytes: 1 << 20}, unpaced, copier.Divide))
 	})
 	time.Sleep(time.Second)
 

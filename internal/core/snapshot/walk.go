@@ -5,8 +5,10 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -15,6 +17,22 @@ import (
 // Handler does a walk's work on one chunk, even an empty one, and returns what
 // it adds to the tally beside the chunk's rows and bytes.
 type Handler func(context.Context, side.Chunk) (plan.Tally, error)
+
+// Divider splits a walk's work on one chunk into shares, none of which refers to the chunk's memory.
+type Divider func(context.Context, side.Chunk) ([]Share, error)
+
+// Share is the work on some of a chunk's rows. Do returns what it adds to the tally, as a Handler does.
+type Share struct {
+	Bytes int
+	Do    func() (plan.Tally, error)
+}
+
+const (
+	// chunkWeight is what a whole chunk takes of a walk's room.
+	chunkWeight = 1 << 16
+	// A divided walk may be so many times as far ahead of its progress. All of that is done again after a failure.
+	dividedLead = 8
+)
 
 // Pacer charges bytes to the budget, and waits while it is overdrawn.
 type Pacer func(ctx context.Context, bytes int) error
@@ -30,7 +48,7 @@ type Progress struct {
 
 // Walk is one pass over one range.
 type Walk struct {
-	// ahead is how many chunks may be read and not yet done.
+	// ahead is how many chunks' worth of rows may be read and not yet done.
 	ahead int
 	// scanBytes bounds one scan.
 	scanBytes int
@@ -73,14 +91,27 @@ func (w *Walk) takeShed() bool {
 type stride struct {
 	Progress
 	done chan struct{}
+	// mu guards Tally among the chunk's shares.
+	mu sync.Mutex
 }
 
 // Run scans what remains, in chunks as request describes them, and hands each
 // to handle. After an error it may be run again, and repeats only the chunks
 // that were in flight.
 func (w *Walk) Run(ctx context.Context, reader side.Scanner, request side.ScanRequest, pace Pacer, handle Handler) error {
+	return w.run(ctx, reader, request, pace, 1, func(ctx context.Context, chunk side.Chunk) ([]Share, error) {
+		return []Share{{Do: func() (plan.Tally, error) { return handle(ctx, chunk) }}}, nil
+	})
+}
+
+// RunDivided is Run, but each share gives its room back as it ends. So shares that are slow hold only their own rows.
+func (w *Walk) RunDivided(ctx context.Context, reader side.Scanner, request side.ScanRequest, pace Pacer, divide Divider) error {
+	return w.run(ctx, reader, request, pace, dividedLead, divide)
+}
+
+func (w *Walk) run(ctx context.Context, reader side.Scanner, request side.ScanRequest, pace Pacer, lead int, divide Divider) error {
 	group, ctx := errgroup.WithContext(ctx)
-	strides := make(chan *stride, w.ahead-1)
+	strides, room := make(chan *stride, lead*w.ahead-1), semaphore.NewWeighted(int64(w.ahead)*chunkWeight)
 	group.Go(func() error { return w.record(ctx, strides) })
 	group.Go(func() error {
 		defer close(strides)
@@ -92,12 +123,21 @@ func (w *Walk) Run(ctx context.Context, reader side.Scanner, request side.ScanRe
 			case <-ctx.Done():
 				return ctx.Err()
 			}
+			if err := room.Acquire(ctx, chunkWeight); err != nil {
+				return err
+			}
 			chunk, unpaid, err := w.read(ctx, reader, request, pace, &next.Progress)
 			if err != nil {
 				return err
 			}
 			request.Range, last = next.Rest, next.Done
-			group.Go(func() error { return next.finish(ctx, chunk, handle) })
+			group.Go(func() error {
+				shares, err := divide(ctx, chunk)
+				if err == nil {
+					next.start(group, room, shares)
+				}
+				return err
+			})
 			if err := pace(ctx, unpaid); err != nil {
 				return err
 			}
@@ -171,14 +211,34 @@ func bytesOf(entries []side.Entry) (bytes int) {
 	return bytes
 }
 
-func (s *stride) finish(ctx context.Context, chunk side.Chunk, handle Handler) error {
-	tally, err := handle(ctx, chunk)
-	if err != nil {
-		return err
+// start runs a chunk's shares, which divide its weight by their sizes.
+func (s *stride) start(group *errgroup.Group, room *semaphore.Weighted, shares []Share) {
+	var open atomic.Int64
+	open.Store(int64(len(shares)))
+	bytes, unshared := 0, int64(chunkWeight)
+	for _, share := range shares {
+		bytes += share.Bytes + 1
 	}
-	s.Tally.Add(tally)
-	close(s.done)
-	return nil
+	for _, share := range shares {
+		weight := chunkWeight * int64(share.Bytes+1) / int64(bytes)
+		unshared -= weight
+		group.Go(func() error {
+			tally, err := share.Do()
+			if err != nil {
+				return err
+			}
+			s.mu.Lock()
+			s.Tally.Add(tally)
+			s.mu.Unlock()
+			if room.Release(weight); open.Add(-1) == 0 {
+				close(s.done)
+			}
+			return nil
+		})
+	}
+	if room.Release(unshared); len(shares) == 0 {
+		close(s.done)
+	}
 }
 
 func (w *Walk) record(ctx context.Context, strides <-chan *stride) error {

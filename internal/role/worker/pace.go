@@ -8,7 +8,6 @@ import (
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/core/snapshot"
 	"github.com/tidemark/tidemark/internal/core/throttle/yield"
 )
 
@@ -91,10 +90,10 @@ func (r *pacedReader) pace(_ context.Context, bytes int) error {
 }
 
 // yielding makes a handler give way on the side that was not scanned.
-func (r *pacedReader) yielding(handle snapshot.Handler) snapshot.Handler {
+func yielding[T any](r *pacedReader, handle func(context.Context, side.Chunk) (T, error)) func(context.Context, side.Chunk) (T, error) {
 	giveWay := r.worker.pacer.Yielding
 	if r.live {
 		giveWay = r.worker.pacer.StandingAside
 	}
-	return func(ctx context.Context, chunk side.Chunk) (plan.Tally, error) { return handle(giveWay(ctx), chunk) }
+	return func(ctx context.Context, chunk side.Chunk) (T, error) { return handle(giveWay(ctx), chunk) }
 }

@@ -69,6 +69,7 @@ func (w *worker) work(claim *task) func(context.Context) error {
 	sweeper.Began = began
 
 	var handle snapshot.Handler
+	var divide snapshot.Divider
 	request := side.ScanRequest{Table: table, MaxBytes: w.scope.window.ChunkBytes, AsOf: t.Low, Sample: sample}
 	if sample && t.Side != w.state.Live {
 		request.AsOf = began
@@ -77,10 +78,10 @@ func (w *worker) work(claim *task) func(context.Context) error {
 	case t.Kind == plan.CopyRows:
 		request.SkipDamaged = true // On the target such a row would have a good checksum. The sweep reports it as missing.
 		request.Finite = true      // Replay brings every row that comes after the low watermark.
-		handle = snapshot.Copier{
+		divide = snapshot.Copier{
 			Target: direction.Standby, Job: job, Table: table, Window: w.scope.window, Hold: w.scope.tracker, Accuse: checker.Accuse,
 			Moved: func() { claim.stored.Store(true) },
-		}.Load
+		}.Divide
 	case t.Kind == plan.SweepRange && direction.ComparesRanges():
 		handle, request.Abridge = sweeper.LiveRange, direction.Standby.As.Comparer.Abridged(table)
 		// Sums spare the source most of a second reading, but the target then sends whole documents, which is slower
@@ -123,7 +124,10 @@ func (w *worker) work(claim *task) func(context.Context) error {
 				return err
 			}
 		}
-		return walk.Run(ctx, reader, request, reader.pace, reader.yielding(handle))
+		if divide != nil {
+			return walk.RunDivided(ctx, reader, request, reader.pace, yielding(reader, divide))
+		}
+		return walk.Run(ctx, reader, request, reader.pace, yielding(reader, handle))
 	}
 }
 
