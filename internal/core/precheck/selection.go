@@ -63,11 +63,18 @@ func WithUnfit(tables []*record.Table, problems []side.Problem) []*record.Table 
 // foreignWildcards are those of pg_dump, of LIKE and of regular expressions.
 var foreignWildcards = regexp.MustCompile(`[?%]|\[.*?\]\+?|\(.*?\)|^\.\*`)
 
+// foreignQuotes are those of SQL, of Markdown and of word processors.
+var foreignQuotes = regexp.MustCompile("[\"'`\\\\\\p{Pi}\\p{Pf}„]")
+
 // mayMean reports whether a pattern would match a table as other tools read it, with the database and the schema named.
-// One that is unmatched is also read in any case and any schema, and with their quotes and wildcards.
+// One that is unmatched is also read as a list, in any case and any schema, and with their quotes and wildcards.
 func mayMean(pattern, table string, unmatched bool) bool {
-	if unmatched {
-		pattern = strings.NewReplacer(`"`, "", `\`, "", "_.*", "_*").Replace(strings.TrimRight(strings.TrimLeft(pattern, " ^"), " $"))
+	listed := strings.Split(strings.ReplaceAll(pattern, ";", ","), ",")
+	if unmatched && len(listed) > 1 && slices.ContainsFunc(listed, func(one string) bool { return mayMean(one, table, true) }) {
+		return true
+	} else if unmatched {
+		pattern = strings.TrimSpace(foreignQuotes.ReplaceAllString(pattern, ""))
+		pattern = strings.ReplaceAll(strings.TrimRight(strings.TrimLeft(pattern, " ^"), " $"), "_.*", "_*")
 		pattern, table = strings.ToLower(foreignWildcards.ReplaceAllString(pattern, "*")), strings.ToLower(table)
 	}
 	if strings.Trim(pattern, "*.") == "" { // nobody means to exclude everything

@@ -45,6 +45,8 @@ func Parse(data []byte, lookupEnv func(string) (string, bool)) (*File, error) {
 	file := r.file(root)
 	if len(r.faults) == 0 {
 		return file, nil
+	} else if fault := noBreakSpace.in(data); fault != nil { // YAML takes one that indents as part of a name.
+		return nil, fault
 	}
 	slices.SortStableFunc(r.faults, func(a, b *LineError) int { return cmp.Compare(a.Line, b.Line) })
 	var all []error
@@ -81,18 +83,29 @@ var (
 	yamlError     = regexp.MustCompile(`(?s)^(?:yaml: )?(?:line (\d+): )?(.*)$`)
 	unknownAnchor = regexp.MustCompile(`unknown anchor '(.*)'`)
 
+	noBreakSpace = likelyCause{regexp.MustCompile(`(?m)^ *-?\x{A0}|^[^#\n]*:\x{A0}`), "the line has a no-break space; replace it with a plain one"}
 	// likelyCauses are looked for only in a file that does not parse.
-	likelyCauses = []struct {
-		pattern *regexp.Regexp
-		text    string
-	}{
+	likelyCauses = []likelyCause{
 		{regexp.MustCompile(`(?m)^ *\t[ \t]*[^#\s]`), "the line is indented with a tab; YAML takes only spaces"},
-		{regexp.MustCompile(`(?m)^ *\x{A0}|:\x{A0}`), "the line has a no-break space; replace it with a plain one"},
+		noBreakSpace,
 		{regexp.MustCompile(`(?m)(^|[{,]) *\* *:`), `the name * needs quotes: write "*"`},
 		{regexp.MustCompile("(?m)^```"), "the line is a Markdown code fence; remove it"},
 		{regexp.MustCompile(`(?m)^[^#"'\n]*[^$#"'\n][\[{][^#"'\n]*\$\{`), "within { } or [ ], a value with ${NAME} needs quotes"},
 	}
 )
+
+type likelyCause struct {
+	pattern *regexp.Regexp
+	text    string
+}
+
+// in returns the first line that shows the cause, if any does.
+func (c likelyCause) in(data []byte) *LineError {
+	if at := c.pattern.FindIndex(data); at != nil {
+		return &LineError{1 + bytes.Count(data[:at[0]], []byte{'\n'}), c.text}
+	}
+	return nil
+}
 
 // syntaxError rewords the library's error, which misleads for the commonest mistakes.
 func syntaxError(data []byte, err error) *LineError {
@@ -102,8 +115,8 @@ func syntaxError(data []byte, err error) *LineError {
 		return &LineError{lineAt(max(bytes.IndexRune(data, utf8.RuneError), 0)), "the text is not UTF-8; save the file as UTF-8"}
 	}
 	for _, cause := range likelyCauses {
-		if at := cause.pattern.FindIndex(data); at != nil {
-			return &LineError{lineAt(at[0]), cause.text}
+		if fault := cause.in(data); fault != nil {
+			return fault
 		}
 	}
 	if anchor := unknownAnchor.FindStringSubmatch(match[2]); anchor != nil {

@@ -74,6 +74,7 @@ func TestFaultsNameTheirLinesAndNoPassword(t *testing.T) {
 	for text, want := range map[string][]string{
 		"":                               {"line 1: the file is empty"},
 		"- a":                            {"line 1: the file must hold fields"},
+		"source:\n\u00a0 url: a":         {"line 2: the line has a no-break space"},
 		"name:\u00a0k\nsource: a":        {"line 1: the line has a no-break space"},
 		"```yaml\n" + minimal:            {"line 1: the line is a Markdown"},
 		"name: k":                        {"line 1: the file needs the field source", "line 1: the file needs the field target"},

@@ -53,7 +53,7 @@ func gravity(p side.Problem) int {
 }
 
 // particulars are the names and numbers in which problems of one kind differ.
-var particulars = regexp.MustCompile(`"[^"]*"(, "[^"]*")*|\S*[_.\d]\S+|\d`)
+var particulars = regexp.MustCompile(`"[^"]*"(,? "[^"]*")*|[\d.]+ [kMGT]?B\b|\S*[_.\d]\S+|\d`)
 
 // kindsOf groups like problems, worst first. Of two kinds that are as grave, that of the whole setup comes first, and then the commoner.
 func kindsOf(problems []side.Problem) (kinds [][]side.Problem) {

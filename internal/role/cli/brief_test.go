@@ -42,6 +42,16 @@ func TestLongCheckFitsAScreenWorstFirst(t *testing.T) {
 	}
 }
 
+func TestProblemsThatDifferInASizeOrAListAreOfOneKind(t *testing.T) {
+	var problems []side.Problem
+	for _, rest := range []string{`0 B, because of ["a"]`, `16.4 kB, because of ["b" "c"]`, `2.0 GB, because of ["d" "e" "f"]`} {
+		problems = append(problems, side.Problem{Text: "it stays on one shard, with its " + rest})
+	}
+	if kinds := kindsOf(problems); len(kinds) != 1 {
+		t.Errorf("the kinds are %v", kinds)
+	}
+}
+
 func TestInitAsksAboutEachLikelyToolTable(t *testing.T) {
 	var tables []*record.Table
 	for name := range strings.FieldsSeq("link_module_migrations orders schema_migrations ops.SchemaVersions script_migrations bird_migrations migration_routes") {
