@@ -41,13 +41,15 @@ type Config struct {
 	Models []byte
 	// Timeout is how long a call goes on trying. Zero is 30 s.
 	Timeout time.Duration
+	// Rehearsal says that MongoDB is the scratch database of `tidemark rehearse`. Gateways and Postgres are then not used.
+	Rehearsal bool
 }
 
 // DB may be used from many goroutines.
 type DB struct {
 	config   Config
 	tables   map[string]models.Table
-	gateways gateways
+	gateways router
 }
 
 // New makes no call.
@@ -60,11 +62,15 @@ func New(config Config) (*DB, error) {
 		return nil, errors.New("the models are not what this release's `tidemark models --as json-schema` prints")
 	case schema.Models.GatewayFence:
 		return nil, errors.New("with `fence: gateway`, transactions must go through the gateway")
-	case config.Gateways == nil || config.Postgres == nil || config.MongoDB == nil:
+	case config.MongoDB == nil || !config.Rehearsal && (config.Gateways == nil || config.Postgres == nil):
 		return nil, errors.New("the gateways and both databases are needed")
 	}
 	config.Timeout = cmp.Or(config.Timeout, usualTimeout)
-	return &DB{config: config, tables: schema.Models.Tables, gateways: gateways{client: config.Gateways}}, nil
+	db := &DB{config: config, tables: schema.Models.Tables, gateways: &gateways{client: config.Gateways}}
+	if config.Rehearsal {
+		db.gateways = &rehearsal{mark: config.MongoDB.Collection("_tidemark.rehearsal")}
+	}
+	return db, nil
 }
 
 // Row has values by the names of their columns.

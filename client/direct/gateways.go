@@ -19,6 +19,13 @@ const (
 	largestBlock        = 10_000
 )
 
+// router says which side is live, and gives numbers.
+type router interface {
+	side(ctx context.Context, tables map[string]models.Table) (string, error)
+	doubt(tables map[string]models.Table)
+	number(ctx context.Context, table, sequence string) (int64, error)
+}
+
 // gateways has routes and numbers. A route is only a hint, so it is kept until a side refuses.
 type gateways struct {
 	client *client.Client

@@ -37,7 +37,7 @@ func (db *DB) onTarget(ctx context.Context, tables map[string]models.Table, body
 	first := tables[slices.Min(slices.Collect(maps.Keys(tables)))]
 	err := mongotx.Run(ctx, database.Collection(first.Collection), func(ctx context.Context) error {
 		var taken error
-		err := body(ctx, &Tx{MongoDB: database, writer: target{database, &db.gateways, &taken}})
+		err := body(ctx, &Tx{MongoDB: database, writer: target{database, db.gateways, &taken}})
 		err = cmp.Or(err, taken)
 		committing = err == nil
 		return err
@@ -59,7 +59,7 @@ func (db *DB) onTarget(ctx context.Context, tables map[string]models.Table, body
 // target writes rows on MongoDB.
 type target struct {
 	*mongo.Database
-	gateways *gateways
+	gateways router
 	// taken keeps an ErrValueTaken. The claim has been taken from its holder by then, so the transaction may not commit, even if the work goes on.
 	taken *error
 }

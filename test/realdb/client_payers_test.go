@@ -17,6 +17,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/client/direct"
@@ -62,12 +63,12 @@ func (m *migration) programs(dir, program string, databases func() []string) map
 	return map[string]*exec.Cmd{"node": command("node", ".mjs"), "python": command(os.Getenv("TIDEMARK_PYTHON"), ".py")}
 }
 
-func (m *migration) goClient(postgres, mongodb string) *direct.DB {
+func (m *migration) goClient(postgres string, mongodb *mongo.Database, rehearsal bool) *direct.DB {
 	pool, err := pgxpool.New(m.Context(), postgres)
 	m.ok(err)
 	m.Cleanup(pool.Close)
 	db, err := direct.New(direct.Config{
-		Gateways: dial(m, m.cli, 0), Postgres: pool, MongoDB: m.connect(mongodb),
+		Gateways: dial(m, m.cli, 0), Postgres: pool, MongoDB: mongodb, Rehearsal: rehearsal,
 		Models: []byte(m.cli.Must("models", "-f", m.file(), "--as", "json-schema")), Timeout: 10 * time.Minute,
 	})
 	m.ok(err)
@@ -77,7 +78,7 @@ func (m *migration) goClient(postgres, mongodb string) *direct.DB {
 // payers installs the clients, and returns one for each language.
 func (m *migration) payers() map[string]payer {
 	toMongo := func() string { return m.losingCommits(m.target.AppURL, "commitTransaction") }
-	db := m.goClient(m.losingCommits(m.pg.URL(pgtest.App), "commit"), toMongo())
+	db := m.goClient(m.losingCommits(m.pg.URL(pgtest.App), "commit"), m.connect(toMongo()), false)
 	payers := map[string]payer{"go": func(stop context.Context, tell func(string)) error {
 		return keepPayingInGo(m.Context(), stop, db, tell)
 	}}

@@ -21,6 +21,9 @@ const busyMs = 1000;
 const staleMs = 10_000;
 const largestBlock = 10_000;
 
+/** Says which side is live, and gives numbers. */
+export type Router = Pick<Gateways, "side" | "doubt" | "number">;
+
 /** Asks the gateways for routes and numbers. A route is only a hint, so it is kept until a side refuses. */
 export class Gateways {
   private readonly routes = new Map<string, Route>();

@@ -2,8 +2,9 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { ClientSession, Db } from "mongodb";
 import type { Pool, PoolClient } from "pg";
 import { OutcomeUnknown, TidemarkError, Unavailable } from "./errors.js";
-import { Gateways, type Side } from "./gateways.js";
+import { Gateways, type Router, type Side } from "./gateways.js";
 import { type Filled, given, keyOf, type Models, type Row, type Table } from "./models.js";
+import { Rehearsal } from "./rehearsal.js";
 import { SourceTry } from "./source.js";
 import { TargetTry } from "./target.js";
 import { settle, settleKey } from "./values.js";
@@ -21,6 +22,8 @@ export interface Config {
   /** With Mongoose, `connection.db`. */
   mongodb: Db;
   models: Models;
+  /** For tests: `mongodb` is the scratch database of `tidemark rehearse`, and neither the gateways nor the pool is used. */
+  rehearsal?: boolean;
   /** How long a call goes on trying. The default is 30 s. */
   timeoutMs?: number;
 }
@@ -50,16 +53,18 @@ const pause = (tries: number) => sleep(Math.random() * Math.min(5 * 2 ** tries, 
 
 /** Runs transactions on whichever side is live. The caller closes the pool and the MongoDB client. */
 export class Tidemark {
-  private readonly gateways: Gateways;
+  private readonly gateways: Router;
   private readonly timeoutMs: number;
 
   constructor(private readonly config: Config) {
     if (config.models.format !== 1) throw new TidemarkError("the models are of another release than this client");
     if (config.models.gatewayFence) throw new TidemarkError("with `fence: gateway`, transactions must go through the gateway");
-    if (config.gateways.length === 0 || !config.gateways.every((url) => /^https?:\/\//.test(url))) {
+    if ((config.gateways.length === 0 && !config.rehearsal) || !config.gateways.every((url) => /^https?:\/\//.test(url))) {
       throw new TidemarkError("gateways takes http or https URLs");
     }
-    this.gateways = new Gateways(config.gateways, config.token ?? process.env.TIDEMARK_TOKEN ?? "", config.fetch ?? fetch);
+    this.gateways = config.rehearsal
+      ? new Rehearsal(config.mongodb)
+      : new Gateways(config.gateways, config.token ?? process.env.TIDEMARK_TOKEN ?? "", config.fetch ?? fetch);
     this.timeoutMs = config.timeoutMs ?? 30_000;
     config.postgres.on("error", () => {}); // A switch may end an idle connection, which would otherwise end the process.
   }

@@ -15,7 +15,7 @@ import {
   UUID,
 } from "mongodb";
 import { TidemarkError, Unavailable, ValueTaken } from "./errors.js";
-import type { Gateways } from "./gateways.js";
+import type { Router } from "./gateways.js";
 import { type Claim, type Column, type Filled, given, keyOf, type Row, type Table, type Try } from "./models.js";
 import { momentOf, settle } from "./values.js";
 
@@ -103,7 +103,7 @@ export class TargetTry implements Try {
 
   constructor(
     database: Db,
-    private readonly gateways: Gateways,
+    private readonly gateways: Router,
   ) {
     this.db = database.client.db(database.databaseName, { timeoutMS: stepMs });
     this.session = database.client.startSession();

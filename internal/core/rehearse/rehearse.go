@@ -33,6 +33,8 @@ type Scratch interface {
 	IndexNothing(ctx context.Context, t *record.Table) (time.Duration, error)
 	// DocumentBytes returns the size of a table's documents.
 	DocumentBytes(ctx context.Context, t *record.Table) (int64, error)
+	// KeepCounters stores those from which the clients draw numbers in a rehearsal.
+	KeepCounters(ctx context.Context, counters []side.Counter) error
 	// Open sets the validators, begins to record scans and lets the application in. It keeps the names of the foreign keys that the sample breaks.
 	Open(ctx context.Context, broken []string) (warnings []string, err error)
 
@@ -126,9 +128,24 @@ func (f *filler) fill(ctx context.Context) error {
 		return err
 	}
 	f.sumUp(Step{Name: "start", Estimated: startSeconds}, Step{"collections", creating, creating * underReplay}, copying, indexing, sweeping)
+	if err := f.count(ctx); err != nil {
+		return fmt.Errorf("make the counters: %w", err)
+	}
 	warnings, err := f.scratch.Open(ctx, f.links.broken())
 	f.report.Warnings = append([]string{}, warnings...)
 	return err
+}
+
+// count comes after the sample has been read, so that no row of it has a later number.
+func (f *filler) count(ctx context.Context) error {
+	if f.source.As.Noter == nil {
+		return nil
+	}
+	counters, err := f.source.As.Noter.LastNumbers(ctx)
+	if err != nil || len(counters) == 0 {
+		return err
+	}
+	return f.scratch.KeepCounters(ctx, counters)
 }
 
 func (f *filler) eachSample(ctx context.Context, do func(context.Context, *sample) error) error {

@@ -15,6 +15,7 @@ from pymongo.database import Database
 from ._errors import OutcomeUnknown, TidemarkError, Unavailable, ValueTaken
 from ._gateways import Gateways, Side
 from ._models import Filled, Models, Row, key_of
+from ._rehearsal import Rehearsal
 from ._source import Source
 from ._target import Target
 from ._try import Verdict
@@ -57,6 +58,7 @@ class Tidemark:
     """May be used from many threads. The caller closes the pool and the MongoDB client.
 
     Only numbers need the token, whose default is $TIDEMARK_TOKEN. A call goes on trying for `timeout` seconds.
+    With `rehearsal`, `mongodb` is the scratch database of `tidemark rehearse`, and neither the gateways nor the pool is used.
     """
 
     def __init__(
@@ -69,14 +71,15 @@ class Tidemark:
         token: str | None = None,
         tls: ssl.SSLContext | None = None,
         timeout: float = 30,
+        rehearsal: bool = False,
     ) -> None:
         if models["format"] != 1:
             raise TidemarkError("the models are of another release than this client")
         if models["gatewayFence"]:
             raise TidemarkError("with `fence: gateway`, transactions must go through the gateway")
-        if not gateways or not all(url.startswith(("http://", "https://")) for url in gateways):
+        if not (gateways or rehearsal) or not all(url.startswith(("http://", "https://")) for url in gateways):
             raise TidemarkError("gateways takes a list of http or https URLs")
-        self._gateways = Gateways(gateways, token or os.environ.get("TIDEMARK_TOKEN", ""), tls)
+        self._gateways = Rehearsal(mongodb) if rehearsal else Gateways(gateways, token or os.environ.get("TIDEMARK_TOKEN", ""), tls)
         self._postgres, self._mongodb, self._models, self._timeout = postgres, mongodb, models, timeout
 
     def transaction(

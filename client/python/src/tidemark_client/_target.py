@@ -19,6 +19,7 @@ from pymongo.read_concern import ReadConcern
 from ._errors import TidemarkError, Unavailable, ValueTaken
 from ._gateways import Gateways
 from ._models import Claim, Column, Filled, Row, Table, given, key_of
+from ._rehearsal import Rehearsal
 from ._try import Try, Verdict
 from ._values import EPOCH, settle_value
 
@@ -99,7 +100,7 @@ class Target(Try):
 
     side: Literal["target"] = "target"
 
-    def __init__(self, tables: dict[str, Table], db: Database[Any], gateways: Gateways) -> None:
+    def __init__(self, tables: dict[str, Table], db: Database[Any], gateways: Gateways | Rehearsal) -> None:
         super().__init__(tables)
         self.db, self._gateways, self._stack = db, gateways, ExitStack()
         self.session = db.client.start_session()

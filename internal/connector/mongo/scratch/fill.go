@@ -158,6 +158,16 @@ func (d *Database) statistic(ctx context.Context, collection, section, field str
 	return sums[0].Sum, err
 }
 
+// KeepCounters implements rehearse.Scratch. They lie beside the mark, so a client that takes the target for a rehearsal finds none.
+func (d *Database) KeepCounters(ctx context.Context, counters []side.Counter) error {
+	stored := make([]bson.D, len(counters))
+	for i, c := range counters {
+		stored[i] = store.Doc("_id", "sequence "+c.Sequence, "last", c.Last, "step", c.Step)
+	}
+	_, err := d.DB.Collection(markCollection).InsertMany(ctx, stored)
+	return err
+}
+
 // liveValidator is the one that a collection has after a cutover.
 func liveValidator(c *store.Collection) (validator bson.D, title string) {
 	return shape.ValidatorUnder(c, &store.State{Bypass: true}, store.RefusesUnfit, shape.LateRules{})

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// markCollection has the one document that says whose the database is.
+	// markCollection has the document that says whose the database is, and the counters. The clients read both.
 	markCollection, markID = shape.RehearsalMark, "rehearsal"
 	// appRole is given to the application's users. Dropping it takes it from them all.
 	appRole = "tidemark_rehearsal"

@@ -4,9 +4,9 @@ import pg from "pg";
 import { type Row, Tidemark, TidemarkError } from "tidemark-client";
 import { models } from "./models.mjs";
 
-const [gateway, postgres, mongodb] = process.argv.slice(2) as [string, string, string];
+const [gateway, postgres, mongodb, scratch] = process.argv.slice(2) as [string, string, string, string?];
 const [pool, mongo] = [new pg.Pool({ connectionString: postgres }), new MongoClient(mongodb)];
-const db = new Tidemark({ gateways: [gateway], postgres: pool, mongodb: mongo.db(), models, timeoutMs: 600_000 });
+const db = new Tidemark({ gateways: [gateway], postgres: pool, mongodb: mongo.db(scratch), rehearsal: !!scratch, models, timeoutMs: 600_000 });
 const [client, fine, date] = ["node", "2027-01-05T14:00:00.123456+02:00", new Date("2027-01-05T02:00:00.623Z")];
 
 const samples: Row[] = [

@@ -10,10 +10,10 @@ from psycopg_pool import ConnectionPool
 from pymongo import MongoClient
 from tidemark_client import Row, Tidemark
 
-gateway, postgres, mongodb = sys.argv[1:]
+gateway, postgres, mongodb, *scratch = sys.argv[1:]
 pool = ConnectionPool(postgres, min_size=1, open=True)
 mongo: MongoClient[Any] = MongoClient(mongodb)
-db = Tidemark(gateways=[gateway], postgres=pool, mongodb=mongo.get_database(), models=MODELS, timeout=600)
+db = Tidemark(gateways=[gateway], postgres=pool, mongodb=mongo.get_database(scratch[0] if scratch else None), rehearsal=bool(scratch), models=MODELS, timeout=600)
 fine, naive = datetime.fromisoformat("2027-01-05T01:00:00.623456+02:00"), datetime(2027, 1, 5, 12)
 
 samples: list[Row] = [
