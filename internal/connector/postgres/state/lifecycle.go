@@ -196,20 +196,33 @@ func (s State) eachTable(ctx context.Context, tables []uint32, rivals, sql strin
 }
 
 // eachFreeTable goes round the tables for those that nobody is using just then, and returns the rest.
-// The application does not queue behind such a try, so a failure needs no rest after it.
+// The application hardly queues behind such a try, so a failure needs no rest after it. Nor does it wait for the disk or
+// a standby while a table is locked: one commit at the end makes all durable, on the connection that a crash would have broken.
 func (s State) eachFreeTable(ctx context.Context, tables []uint32, sql string) ([]uint32, error) {
-	for pays := !s.ousts; pays && len(tables) > 1; {
+	if s.ousts || len(tables) < 2 {
+		return tables, nil
+	}
+	conn, err := s.Pool.Acquire(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Release()
+	for pays := true; pays && len(tables) > 1; {
 		var busy []uint32
 		for _, table := range tables {
-			if err := s.tryTable(ctx, sql, table, glance); Code(err) == LockNotAvailable {
+			var try pgx.Batch
+			try.Queue("SELECT set_config('synchronous_commit', 'off', true), set_config('lock_timeout', $1::int::text, true)", glance.Milliseconds())
+			try.Queue(s.own(sql), s.Migration, table, glance.Milliseconds())
+			if err := conn.SendBatch(ctx, &try).Close(); Code(err) == LockNotAvailable {
 				busy = append(busy, table)
 			} else if err != nil {
-				return nil, err
+				return nil, Translate(err)
 			}
 		}
 		pays, tables = (len(tables)-len(busy))*glancesPerTable >= len(tables), busy
 	}
-	return tables, nil
+	_, err = conn.Exec(ctx, s.own("SELECT FROM _tidemark.migration FOR UPDATE"))
+	return tables, Translate(err)
 }
 
 // Ousting returns a State for tables that a restore has opened.

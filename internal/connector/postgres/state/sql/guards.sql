@@ -169,7 +169,7 @@ FROM _tidemark.members LEFT JOIN pg_trigger t ON (tgrelid, tgname) = (member, 't
 
 CREATE OR REPLACE FUNCTION _tidemark.add_read_guard(member regclass) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    IF NOT EXISTS (SELECT FROM _tidemark.read_guarded g WHERE g.member = add_read_guard.member) THEN
+    IF NOT EXISTS (SELECT FROM pg_statistic_ext WHERE (stxrelid, stxname, stxnamespace) = (member, concat('fence_', member::oid)::name, '_tidemark'::regnamespace)) THEN
         EXECUTE format('DROP STATISTICS IF EXISTS _tidemark.fence_%s; CREATE STATISTICS _tidemark.fence_%1$s ON (_tidemark.read_guard(''%1$s'')) FROM %s;
                         ALTER STATISTICS _tidemark.fence_%1$s SET STATISTICS 0', member::oid, member);
     END IF;
