@@ -14,14 +14,10 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// Handler does a walk's work on one chunk, even an empty one, and returns what
-// it adds to the tally beside the chunk's rows and bytes.
-type Handler func(context.Context, side.Chunk) (plan.Tally, error)
-
-// Divider splits a walk's work on one chunk into shares, none of which refers to the chunk's memory.
+// Divider splits a walk's work on one chunk, even an empty one, into shares, none of which refers to the chunk's memory.
 type Divider func(context.Context, side.Chunk) ([]Share, error)
 
-// Share is the work on some of a chunk's rows. Do returns what it adds to the tally, as a Handler does.
+// Share is the work on some of a chunk's rows. Do returns what it adds to the tally beside the chunk's rows and bytes.
 type Share struct {
 	Bytes int
 	Do    func() (plan.Tally, error)
@@ -32,6 +28,8 @@ const (
 	chunkWeight = 1 << 16
 	// A divided walk may be so many times as far ahead of its progress. All of that is done again after a failure.
 	dividedLead = 8
+	// A walk that has read all is Waiting once it holds only one part in waitingPart of its room.
+	waitingPart = 12
 )
 
 // Pacer charges bytes to the budget, and waits while it is overdrawn.
@@ -44,10 +42,15 @@ type Progress struct {
 	Rest side.Range
 	Shed []side.Range
 	Done bool
+	// Waiting says that nothing is left to read, and that the work under way holds hardly any rows.
+	Waiting bool
 }
 
 // Walk is one pass over one range.
 type Walk struct {
+	// OnWaiting, if set, is called when the walk begins Waiting.
+	OnWaiting func()
+
 	// ahead is how many chunks' worth of rows may be read and not yet done.
 	ahead int
 	// scanBytes bounds one scan.
@@ -95,16 +98,8 @@ type stride struct {
 	mu sync.Mutex
 }
 
-// Run scans what remains, in chunks as request describes them, and hands each
-// to handle. After an error it may be run again, and repeats only the chunks
-// that were in flight.
-func (w *Walk) Run(ctx context.Context, reader side.Scanner, request side.ScanRequest, pace Pacer, handle Handler) error {
-	return w.run(ctx, reader, request, pace, 1, func(ctx context.Context, chunk side.Chunk) ([]Share, error) {
-		return []Share{{Do: func() (plan.Tally, error) { return handle(ctx, chunk) }}}, nil
-	})
-}
-
-// RunDivided is Run, but each share gives its room back as it ends. So shares that are slow hold only their own rows.
+// RunDivided scans what remains, in chunks as request describes them, and does the shares of each. A share gives its room back as it ends,
+// so those that are slow hold only their own rows. After an error it may be run again, and repeats only the chunks that were in flight.
 func (w *Walk) RunDivided(ctx context.Context, reader side.Scanner, request side.ScanRequest, pace Pacer, divide Divider) error {
 	return w.run(ctx, reader, request, pace, dividedLead, divide)
 }
@@ -112,6 +107,7 @@ func (w *Walk) RunDivided(ctx context.Context, reader side.Scanner, request side
 func (w *Walk) run(ctx context.Context, reader side.Scanner, request side.ScanRequest, pace Pacer, lead int, divide Divider) error {
 	group, ctx := errgroup.WithContext(ctx)
 	strides, room := make(chan *stride, lead*w.ahead-1), semaphore.NewWeighted(int64(w.ahead)*chunkWeight)
+	defer w.setWaiting(false)
 	group.Go(func() error { return w.record(ctx, strides) })
 	group.Go(func() error {
 		defer close(strides)
@@ -142,9 +138,21 @@ func (w *Walk) run(ctx context.Context, reader side.Scanner, request side.ScanRe
 				return err
 			}
 		}
-		return nil
+		whole := int64(w.ahead) * chunkWeight
+		err := room.Acquire(ctx, whole-whole/waitingPart)
+		w.setWaiting(err == nil && !room.TryAcquire(whole/waitingPart))
+		return err
 	})
 	return group.Wait()
+}
+
+func (w *Walk) setWaiting(waiting bool) {
+	w.mu.Lock()
+	w.progress.Waiting = waiting
+	w.mu.Unlock()
+	if waiting && w.OnWaiting != nil {
+		w.OnWaiting()
+	}
 }
 
 // read reads the next chunk, and describes in next the progress that it makes.

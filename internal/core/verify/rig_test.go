@@ -222,10 +222,15 @@ func (r *rig) hammer() (stop func()) {
 
 func (r *rig) sweeper() verify.Sweeper { return verify.Sweeper{Checker: r.checker, Table: r.Table} }
 
-func (r *rig) walk(from side.Side, keysOnly bool, handle snapshot.Handler) {
+func (r *rig) walk(from side.Side, keysOnly bool, handle func(context.Context, side.Chunk) (plan.Tally, error)) {
 	request := side.ScanRequest{Table: r.Table, MaxBytes: 256, KeysOnly: keysOnly}
-	r.Must(snapshot.NewWalk(side.Range{}, 3).Run(r.t.Context(), from, request, func(context.Context, int) error { return nil }, handle))
+	r.Must(snapshot.NewWalk(side.Range{}, 3).RunDivided(r.t.Context(), from, request, unpaced, func(ctx context.Context, chunk side.Chunk) ([]snapshot.Share, error) {
+		_, err := handle(ctx, chunk)
+		return nil, err
+	}))
 }
+
+func unpaced(context.Context, int) error { return nil }
 
 func (r *rig) sweep() {
 	r.walk(r.Live, false, r.sweeper().LiveRows)

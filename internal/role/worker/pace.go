@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/core/snapshot"
 	"github.com/tidemark/tidemark/internal/core/throttle/yield"
 )
 
@@ -89,11 +90,13 @@ func (r *pacedReader) pace(_ context.Context, bytes int) error {
 	return nil
 }
 
-// yielding makes a handler give way on the side that was not scanned.
-func yielding[T any](r *pacedReader, handle func(context.Context, side.Chunk) (T, error)) func(context.Context, side.Chunk) (T, error) {
+// yielding makes the work on a chunk give way on the side that was not scanned.
+func (r *pacedReader) yielding(divide snapshot.Divider) snapshot.Divider {
 	giveWay := r.worker.pacer.Yielding
 	if r.live {
 		giveWay = r.worker.pacer.StandingAside
 	}
-	return func(ctx context.Context, chunk side.Chunk) (T, error) { return handle(giveWay(ctx), chunk) }
+	return func(ctx context.Context, chunk side.Chunk) ([]snapshot.Share, error) {
+		return divide(giveWay(ctx), chunk)
+	}
 }

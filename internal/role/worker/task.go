@@ -43,7 +43,7 @@ func (w *worker) obeyTasks(ctx context.Context, orders []api.TaskOrder) {
 		if t == nil {
 			w.runs++
 			t = &task{order: order, run: w.runs, window: w.scope.window, walk: w.scope.window.NewWalk(order.Task.Range)}
-			t.reported = t.walk.Progress()
+			t.reported, t.walk.OnWaiting = t.walk.Progress(), w.news.Raise
 			w.tasks[order.Claim] = t
 			t.start(ctx, w, order.Task.Name(), w.work(t))
 		}
@@ -62,13 +62,12 @@ func (w *worker) work(claim *task) func(context.Context) error {
 	// The bytes that a sweep reads are counted in its tally.
 	checker.Bytes, checker.Only = new(atomic.Int64), job.Only[t.Table]
 	direction, sweeper := checker.Direction, verify.Sweeper{Checker: checker, Table: table, Repair: job.Repair}
-	sweeper.Accuse = w.scope.tracker.Behind(sweeper.SecondLook(w.accuser(api.Accusation{Migration: w.scope.sides.Migration, Patient: true})))
+	sweeper.Accuse = w.scope.afterReplay(sweeper.SecondLook(w.accuser(api.Accusation{Migration: w.scope.sides.Migration, Patient: true})))
 
 	// On real databases each watermark costs a write, and a sweep needs none.
 	sample, began := t.Kind != plan.CopyRows && !direction.ComparesRanges() && direction.Standby.Layout().Shards == 1, side.Positions{}
 	sweeper.Began = began
 
-	var handle snapshot.Handler
 	var divide snapshot.Divider
 	request := side.ScanRequest{Table: table, MaxBytes: w.scope.window.ChunkBytes, AsOf: t.Low, Sample: sample}
 	if sample && t.Side != w.state.Live {
@@ -83,22 +82,22 @@ func (w *worker) work(claim *task) func(context.Context) error {
 			Moved: func() { claim.stored.Store(true) },
 		}.Divide
 	case t.Kind == plan.SweepRange && direction.ComparesRanges():
-		handle, request.Abridge = sweeper.LiveRange, direction.Standby.As.Comparer.Abridged(table)
+		divide, request.Abridge = sweeper.Divider(verify.Sweeper.LiveRange), direction.Standby.As.Comparer.Abridged(table)
 		// Sums spare the source most of a second reading, but the target then sends whole documents, which is slower
 		// unless the source is the limit. See journal/a-sweep-of-stored-sums.md.
 		request.Sums = job.AfterCopy && !table.Respells() && (w.pacer.Sparing() || w.pacer.Yields() && w.scope.copies.isSource())
 	case t.Kind == plan.SweepRange && live && direction.ReadsSpans(table):
-		handle = sweeper.LiveSpan
+		divide = sweeper.Divider(verify.Sweeper.LiveSpan)
 	case t.Kind == plan.AuditKeys:
-		handle = sweeper.Audited
+		divide = sweeper.Divider(verify.Sweeper.Audited)
 	case t.Kind == plan.SweepRows && live:
-		handle = sweeper.LiveRows
+		divide = sweeper.Divider(verify.Sweeper.LiveRows)
 	case t.Kind == plan.SweepRows:
-		handle = sweeper.StandbyRows
+		divide = sweeper.Divider(verify.Sweeper.StandbyRows)
 	case live:
-		handle = sweeper.LiveKeys
+		divide = sweeper.Divider(verify.Sweeper.LiveKeys)
 	default:
-		handle = sweeper.StandbyKeys
+		divide = sweeper.Divider(verify.Sweeper.StandbyKeys)
 	}
 	if t.Kind == plan.SweepKeys {
 		request.KeysOnly, request.MaxBytes = true, keyChunkBytes
@@ -124,10 +123,7 @@ func (w *worker) work(claim *task) func(context.Context) error {
 				return err
 			}
 		}
-		if divide != nil {
-			return walk.RunDivided(ctx, reader, request, reader.pace, yielding(reader, divide))
-		}
-		return walk.Run(ctx, reader, request, reader.pace, yielding(reader, handle))
+		return walk.RunDivided(ctx, reader, request, reader.pace, reader.yielding(divide))
 	}
 }
 
@@ -137,7 +133,7 @@ func (t *task) report() api.TaskReport {
 	t.reported = progress
 	return api.TaskReport{
 		ID: t.order.Task.ID, Claim: t.order.Claim, Run: t.run, Fault: t.fault.Swap(nil), Limit: t.limit(),
-		Tally: progress.Tally, Rest: progress.Rest, Shed: progress.Shed, Done: progress.Done, Health: t.health(moved),
+		Tally: progress.Tally, Rest: progress.Rest, Shed: progress.Shed, Done: progress.Done, Waiting: progress.Waiting, Health: t.health(moved),
 	}
 }
 
