@@ -48,3 +48,19 @@ They also cover a short count in the copy with a marker and a late load, a dupli
 - The limits of 32 rows, 32 KiB and 2 s are guesses. Groups during a copy have not been timed.
 - Partial rows, tables sharded on part of `_id`, and plain replica sets could be grouped too.
 - A delete now follows the groups, so a row that takes a deleted row's unique value costs its batch a second try.
+
+## New rows are inserted
+
+A log of every command showed that the tenth of the peak's writes which are inserts cost the shards more than any table's updates. They went as upserts, each of which plans a search for a key that is not there.
+PostgreSQL's log now says which rows are new, and those go as inserts in the same `bulkWrite`. If MongoDB refuses one, as it does where a load or a marker has the key, the transaction is run again with upserts, and that table rests as after a group.
+An earlier probe had found plain replaces no cheaper than upserts, and we had taken that to hold for new keys too.
+
+One shard and a router on 12 cores, batches of 400 narrow rows, 60,000 rows a run, three runs in turn. `BenchmarkNewRows` repeats the first row.
+
+| Servers' CPU, µs a row | Upserts | Inserts |
+|---|---|---|
+| 4 new rows of a table in a batch | 190, 175, 231 | 99, 99, 73 |
+| 50 | 144, 160, 202 | 64, 56, 84 |
+
+In the same runs, 50 updates of a table cost 155, 186 and 134 as upserts, and 91, 90 and 80 as a group.
+Sending single updates without `upsert`, to be sent again if one finds nothing, gave 163, 159 and 135 against 164, 199 and 173 for 4 rows a table. That is within the noise, and was not built.

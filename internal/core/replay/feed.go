@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/chansync"
 	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/core/bookmark"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -72,6 +73,7 @@ type Feed struct {
 	// eased says that a part has taken a parcel, or has none left.
 	eased       chansync.Signal
 	spill       *spill
+	mover       *bookmark.Mover
 	warnOfSpill sync.Once
 	// seen is the highest Seen of the log's batches.
 	seen atomic.Uint64
@@ -82,7 +84,7 @@ type Feed struct {
 
 // NewFeed returns a feed that can be run once.
 func NewFeed(config Config) *Feed {
-	f := &Feed{Config: config, eased: chansync.NewSignal(), spill: newSpill()}
+	f := &Feed{Config: config, eased: chansync.NewSignal(), spill: newSpill(), mover: bookmark.NewMover(config.Direction.Live.As.Bookmarker)}
 	if f.Orders == nil {
 		f.Orders = NewOrders(config.State)
 	}

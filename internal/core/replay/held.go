@@ -49,6 +49,15 @@ func needless(c *side.Change) side.Change {
 
 func isNeedless(c side.Change) bool { return c.Kind == side.Put && c.Row == nil }
 
+// patch has a write take in partial changes that the standby has passed over.
+func patch(write *side.Change, changes record.Row) {
+	if isNeedless(*write) {
+		write.Row, write.Existed = slices.Clone(changes), true
+	} else {
+		write.Row = record.Merge(write.Row, changes)
+	}
+}
+
 // add copies the rows, which may share their memory with others that were read.
 func (h *heldRows) add(writes []side.Change, taken []side.Notes, high side.Position) {
 	if h.rows == nil {
@@ -87,13 +96,10 @@ func (h *heldRows) pass(changes []side.Change) {
 		row := places[0]
 		write := &row.in.writes[row.at]
 		before := len(write.Row)
-		switch {
-		case c.Kind != side.Put || !c.Row.Partial():
+		if c.Kind != side.Put || !c.Row.Partial() {
 			*write = needless(write)
-		case isNeedless(*write):
-			write.Row, write.Existed = slices.Clone(c.Row), true
-		default:
-			write.Row = record.Merge(write.Row, c.Row)
+		} else {
+			patch(write, c.Row)
 		}
 		more := len(write.Row) - before
 		row.in.bytes, row.in.grown, h.bytes, h.grown = row.in.bytes+more, row.in.grown+more, h.bytes+more, h.grown+more

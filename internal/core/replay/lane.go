@@ -47,6 +47,7 @@ type lane struct {
 	ahead     uint64
 	// rereadings has an entry for each table whose notes have been due.
 	rereadings map[*record.Table]*rereading
+	fetch      *fetch
 	held       heldRows
 
 	// cursor is the last that the standby is known to have stored, and read is
@@ -226,6 +227,7 @@ func (l *lane) replay(ctx context.Context, batch segment, cuttable bool, commit 
 	}
 	l.absent.committed(writes, refused)
 	l.held.pass(batch.changes)
+	l.fetch.pass(batch.changes)
 	l.spacing.note(writes)
 	l.feed.Counts.Changes.Add(int64(len(batch.changes)))
 	l.feed.Counts.Writes.Add(int64(len(writes)))

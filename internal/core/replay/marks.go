@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tidemark/tidemark/internal/core/bookmark"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -52,8 +51,8 @@ func (l *lane) readMarks(ctx context.Context, writes []side.Change, through side
 	if len(marked) == 0 {
 		return false, nil
 	}
-	entries, err := l.readAhead(ctx, requests, through)
-	if errors.Is(err, side.ErrTooLarge) {
+	entries, seen, err := l.feed.readAhead(ctx, requests, l.bookmarked(through))
+	if l.ahead = max(l.ahead, seen); errors.Is(err, side.ErrTooLarge) {
 		if l.mostRoots = len(marked) / 2; cuttable {
 			return true, err
 		}
@@ -94,20 +93,24 @@ func requestsFor(writes []side.Change) (requests []side.LookupRequest, marked []
 	return requests, marked
 }
 
-// readAhead has the live side's bookmark pass what it has read, and the lane's next cursor say so.
-func (l *lane) readAhead(ctx context.Context, requests []side.LookupRequest, through side.Position) ([]side.Entry, error) {
+// bookmarked returns a commit that the live side's bookmark is known to have reached, if the lane has been given the log up to a position.
+func (l *lane) bookmarked(through side.Position) uint64 {
+	return max(through.Commit, l.cursor.Seen, l.ahead)
+}
+
+// readAhead has the live side's bookmark pass what it has read, and returns that commit. A lane that uses the rows must note it as ahead.
+func (f *Feed) readAhead(ctx context.Context, requests []side.LookupRequest, bookmarked uint64) ([]side.Entry, uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, applyTimeout)
 	defer cancel()
-	live := l.feed.Direction.Live
-	entries, high, err := side.LookupAll(ctx, live, requests)
-	seen := high[l.id.Stream].Commit
-	if err == nil && live.As.Bookmarker != nil {
-		err = bookmark.Move(ctx, live.As.Bookmarker, max(through.Commit, l.cursor.Seen, l.ahead), seen)
+	entries, high, err := side.LookupAll(ctx, f.Direction.Live, requests)
+	seen := high[f.Feed.Stream].Commit
+	if err == nil && f.Direction.Live.As.Bookmarker != nil {
+		err = f.mover.Move(ctx, bookmarked, seen)
 	}
-	if err == nil {
-		l.ahead = max(l.ahead, seen)
+	if err != nil {
+		return nil, 0, err
 	}
-	return entries, err
+	return entries, seen, nil
 }
 
 // fill takes a root that is gone for one with no children. Its deletion follows in the log.

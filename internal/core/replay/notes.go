@@ -4,26 +4,24 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 // This file reads again the keys that a lane noted while their table was staged: see side.Stager. The rows are read
-// between two commits, and written once the lane has passed what the read may have seen: see heldRows.
+// beside the lane, by a fetch, and written once the lane has passed what the read may have seen: see heldRows.
 
 const (
-	// One commit writes at most mostNotes rows and settles mostSettled keys, so that the log's changes do not wait long for it. A table's first has firstNotes.
-	mostNotes, mostSettled, firstNotes = 1000, 4000, 128
+	// One commit settles at most mostNotes keys, so that the log's changes do not wait long for it. A table's first has firstNotes.
+	mostNotes, firstNotes = 2500, 128
 	// It should be about noteBatches times the size of a batch, and a read is given up at noteRoom times that.
 	noteBatches, noteRoom = 2, 4
 	// A lane reads on until it holds heldBatches times the size of a batch, so that lag does not leave it one commit for each wait.
 	heldBatches = 4
-	// notePatience is how long a lane first waits for a read. The table may be locked, and the lane has others to replay.
-	notePatience = 2 * time.Second
+	// notePatience is how long a read may take at first. The table may be locked, and the lane has others to read.
+	notePatience = 5 * time.Second
 )
 
 // rereading is how a lane is getting on with one table's notes.
@@ -34,61 +32,91 @@ type rereading struct {
 	restsUntil time.Time
 }
 
-// reread reads some noted keys and commits some that it has read, and reports whether more may be due at once.
+// reread has some noted keys read and commits some that have been, and reports whether more may be due at once.
 func (l *lane) reread(ctx context.Context) (more bool, err error) {
 	stager := l.feed.Direction.Standby.As.Arranger
 	if stager == nil || l.read != l.cursor.Position {
 		return false, nil
 	}
 	most := heldBatches * l.queue.batchBytes
+	// The notes of what is given up are still stored.
 	if l.held.grown > most && len(l.held.rows) > 1 {
-		l.held = heldRows{} // the notes are still stored
+		l.held = heldRows{}
 	}
-	if l.held.bytes < most {
-		more = l.holdNotes(ctx, stager)
+	if f := l.fetch; f != nil && (f.ended() || f.grown > most && len(f.missed) > 1) {
+		if l.fetch = nil; f.ended() {
+			l.hold(f)
+		}
+		f.cancel()
+	}
+	if l.fetch == nil && l.held.bytes < most {
+		l.fetch = l.fetchNotes(ctx, stager)
 	}
 	if r := l.held.take(l.cursor.Position); r != nil {
 		return true, l.commitNotes(ctx, r.writes, r.taken)
 	}
-	return more, ctx.Err()
+	return false, ctx.Err()
 }
 
-// holdNotes reads as many noted keys as one commit should settle, and reports whether it may be called again at once.
-func (l *lane) holdNotes(ctx context.Context, stager side.Stager) (more bool) {
-	var writes []side.Change
-	var taken []side.Notes
-	room, needed := noteBatches*l.queue.batchBytes, 0
+// fetchNotes starts to read as many noted keys as one commit should settle, if any are due.
+func (l *lane) fetchNotes(ctx context.Context, stager side.Stager) *fetch {
+	f, free, patience := &fetch{missed: map[heldKey]missed{}}, 1.0, notePatience
 	for _, t := range stager.Landed() {
 		r := l.rereadingOf(t)
-		if time.Now().Before(r.restsUntil) || room <= 0 || needed >= mostNotes || len(writes) >= mostSettled {
+		// A table whose last read failed is read alone, so that it fails no other's.
+		most, alone := int(free*float64(r.most)), r.patience > notePatience
+		if time.Now().Before(r.restsUntil) || most < 1 || alone && len(f.taken) > 0 {
 			continue
 		}
 		began := time.Now()
-		notes, rows, err := l.readNotes(ctx, t, r, min(r.most, mostNotes-needed))
-		switch {
-		case errors.Is(err, side.ErrNoRoom):
-			r.most, more = max(r.most/noteRoom, 1), true
-		case err != nil:
-			slog.Warn("the keys that changed during a table's copy could not be read, and are tried again", "table", t.Name, "error", err)
-			r.most, r.patience = max(r.most/2, 1), min(2*r.patience, applyTimeout)
-			r.restsUntil = time.Now().Add(max(2*time.Since(began), idleInterval))
-		case len(notes.Pages) == 0:
+		notes, err := l.listNotes(ctx, stager, t, most)
+		if err != nil {
+			r.failed(t, began, err)
+		} else if len(notes.Pages) == 0 {
 			r.restsUntil = time.Now().Add(idleInterval)
-		default:
-			bytes := 1
-			for i := range rows {
-				bytes += rows[i].Weight()
-			}
-			r.most, r.patience = max(min(noteBatches*l.queue.batchBytes*len(rows)/bytes, 2*noteRoom*r.most, mostNotes), 1), notePatience
-			needed += len(rows) - l.spareStored(ctx, t, rows)
-			writes, taken, room = append(writes, rows...), append(taken, notes), room-bytes
+		} else if free, patience = free-float64(f.add(notes, most))/float64(r.most), r.patience; alone {
+			break
 		}
 	}
-	if len(taken) == 0 {
-		return more
+	if len(f.taken) == 0 {
+		return nil
 	}
-	l.held.add(writes, taken, side.EndOf(l.ahead))
-	return true
+	f.start(ctx, l, patience)
+	return f
+}
+
+func (l *lane) listNotes(ctx context.Context, stager side.Stager, t *record.Table, most int) (side.Notes, error) {
+	ctx, cancel := context.WithTimeout(ctx, l.rereadingOf(t).patience)
+	defer cancel()
+	notes, err := stager.Notes(ctx, l.id, t, l.held.lastPage(t), most)
+	if l.feed.State.Tables[t.Name].Halt != nil { // only a new copy ends that
+		notes.Keys = nil
+	}
+	return notes, err
+}
+
+// hold takes in a read that has ended.
+func (l *lane) hold(f *fetch) {
+	for i, request := range f.requests {
+		switch r, keys := l.rereadingOf(request.Table), len(request.Keys); {
+		case errors.Is(f.err, side.ErrNoRoom):
+			r.most = max(min(r.most, len(f.missed))/noteRoom, 1)
+		case f.err != nil:
+			r.failed(request.Table, f.began, f.err)
+		default:
+			r.most, r.patience = max(min(noteBatches*l.queue.batchBytes*keys/max(f.bytes[i], 1), 2*noteRoom*r.most, mostNotes), 1), notePatience
+		}
+	}
+	if f.err == nil {
+		l.ahead = max(l.ahead, f.high)
+		l.held.add(f.writes(), f.taken, side.EndOf(l.ahead))
+	}
+}
+
+func (r *rereading) failed(t *record.Table, began time.Time, err error) {
+	slog.Warn("the keys that changed during a table's copy could not be read, and are tried again", "table", t.Name, "error", err)
+	r.most, r.patience = max(r.most/2, 1), min(2*r.patience, applyTimeout)
+	r.restsUntil = time.Now().Add(max(2*time.Since(began), idleInterval))
 }
 
 func (l *lane) rereadingOf(t *record.Table) *rereading {
@@ -99,59 +127,6 @@ func (l *lane) rereadingOf(t *record.Table) *rereading {
 		l.rereadings[t] = &rereading{most: firstNotes, patience: notePatience}
 	}
 	return l.rereadings[t]
-}
-
-// readNotes returns a change for each of up to most noted keys, and their pages with the keys that it has not read.
-func (l *lane) readNotes(ctx context.Context, t *record.Table, r *rereading, most int) (side.Notes, []side.Change, error) {
-	ctx, cancel := context.WithTimeout(ctx, r.patience)
-	defer cancel()
-	notes, err := l.feed.Direction.Standby.As.Arranger.Notes(ctx, l.id, t, l.held.lastPage(t), most)
-	if l.feed.State.Tables[t.Name].Halt != nil { // only a new copy ends that
-		notes.Keys = nil
-	}
-	if err != nil || len(notes.Keys) == 0 {
-		return notes, nil, err
-	}
-	request := side.LookupRequest{Table: t, Keys: notes.Keys[:min(most, len(notes.Keys))]}
-	if notes.Keys = notes.Keys[len(request.Keys):]; len(request.Keys) > 1 {
-		request.Room = side.NewRoom(noteRoom * noteBatches * l.queue.batchBytes)
-	}
-	entries, err := l.readAhead(ctx, []side.LookupRequest{request}, l.cursor.Position)
-	changes := make([]side.Change, len(entries))
-	for i, entry := range entries {
-		changes[i] = side.Change{Kind: side.Put, Table: t, Key: request.Keys[i], Row: entry.Row, Problem: entry.Problem, Existed: true}
-		if entry.Problem != "" {
-			changes[i].Kind = side.Unfit
-		} else if entry.Row == nil {
-			changes[i].Kind = side.Delete
-		}
-	}
-	return notes, changes, err
-}
-
-// spareStored makes needless the rows that were loaded after their last change, since a read costs a fraction of a write, and counts them. If it cannot tell, it spares none.
-func (l *lane) spareStored(ctx context.Context, t *record.Table, rows []side.Change) (spared int) {
-	// A document in an earlier shape may read as the row only until it is edited.
-	if len(rows) == 0 || slices.ContainsFunc(l.feed.State.Jobs, func(job plan.Job) bool { return len(job.LateEdits[t.Name]) > 0 }) {
-		return 0
-	}
-	ctx, cancel := context.WithTimeout(ctx, notePatience)
-	defer cancel()
-	request := side.LookupRequest{Table: t, Sample: true, Own: true, Room: side.NewRoom(noteRoom * noteBatches * l.queue.batchBytes)}
-	for i := range rows {
-		request.Keys, request.Expect = append(request.Keys, rows[i].Key), append(request.Expect, rows[i].Row)
-	}
-	stored, _, err := side.LookupAll(ctx, l.feed.Direction.Standby, []side.LookupRequest{request})
-	if err != nil {
-		return 0
-	}
-	for i, c := range rows {
-		// A deletion may have to leave a marker.
-		if c.Kind == side.Put && stored[i].Row != nil && record.Matches(c.Row, stored[i].Row) {
-			rows[i], spared = needless(&c), spared+1
-		}
-	}
-	return spared
 }
 
 // commitNotes leaves the lane's position, and the time of its next batch, as they are.
