@@ -88,13 +88,16 @@ func beginMixedRun(t *testing.T, seed uint64) *mixedRun {
 		dice:  rand.New(rand.NewPCG(seed, 0)), live: "source", leavers: []string{"jobs", "notes"},
 	}
 	r.addPartition()
-	r.standby = m.pg.NewStandby(t, "standby", "hot_standby_feedback = on", "sync_replication_slots = on", "cluster_name = standby")
+	r.standby = m.pg.NewStandby(t, "standby", "hot_standby_feedback = on", "sync_replication_slots = on", "cluster_name = standby", "wal_receiver_status_interval = 1s")
 	m.asAdmin("ALTER SYSTEM SET synchronized_standby_slots = standby", "ALTER SYSTEM SET synchronous_standby_names = standby", "SELECT pg_reload_conf()")
 	m.sourceURL = bothHosts(pgtest.Migrator, m.pg, r.standby)
 	r.primaryURL.Store(new(m.pg.URL(pgtest.App)))
 	r.keep(r.throughGateway)
 	m.start()
 	m.cli.Ready()
+	// Until a checkpoint has stored the standby's feedback, a crash of the primary forgets it, and a vacuum can then spoil the standby's copy of the slot.
+	m.awaitTrue("bool_or(catalog_xmin IS NOT NULL) FROM pg_replication_slots WHERE slot_type = 'physical'")
+	m.asAdmin("CHECKPOINT")
 	r.keep(r.plainDrivers())
 	return r
 }
