@@ -63,3 +63,5 @@ so under a lag of tens of seconds the primary's slot, which is skipped ahead, ca
 
 It does so only while the primary is the same running server, since only a feed's opening checks the bookmark. The primary still reads from its slot's restart point to that batch, which was not timed under load.
 `TestLogGoesOnFromThePrimaryWhateverBefallsTheStandby` now wants no error from the reader.
+
+In a later run at the peak the reader left a standby three times for a lag of over a second, while it was itself tens of seconds behind. A standby's lag now counts only once the reader is within 16 MiB of it.

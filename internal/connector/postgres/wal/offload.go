@@ -59,7 +59,7 @@ func (l *Log) offload(ctx context.Context) {
 	for retry.Sleep(ctx, lookGap) == nil {
 		replayed, err := t.replayed(ctx)
 		if err == nil {
-			err = lag.judge(replayed)
+			err = lag.judgeFor(pglogrepl.LSN(l.received.Load()), replayed)
 		}
 		l.endIf(l.blame(ctx, t, err))
 		flushed, err := l.source.Slot.flushedSince(ctx, l.primaryStarted)
@@ -79,6 +79,15 @@ type lagGauge struct {
 func (g *lagGauge) note(flushed pglogrepl.LSN) {
 	copy(g.flushed[1:], g.flushed[:])
 	g.flushed[0] = flushed
+}
+
+// judgeFor spares a standby that is well ahead of its reader. The primary would give the log no sooner, and would pay for it.
+func (g *lagGauge) judgeFor(received, replayed pglogrepl.LSN) error {
+	if received+caughtUpBytes < replayed {
+		g.trailing = 0
+		return nil
+	}
+	return g.judge(replayed)
 }
 
 func (g *lagGauge) judge(replayed pglogrepl.LSN) error {

@@ -28,3 +28,17 @@ func TestStandbyIsGivenUpForALongLagOrALastingOne(t *testing.T) {
 		}
 	}
 }
+
+func TestStandbyThatHasStoppedIsKeptUntilItsReaderComesNear(t *testing.T) {
+	const stopped = 10 * caughtUpBytes
+	var gauge lagGauge
+	for look := range pglogrepl.LSN(2 * trailingLooks) {
+		if err := gauge.judgeFor(stopped/2, stopped); err != nil {
+			t.Fatalf("at look %d: %v", look, err)
+		}
+		gauge.note(stopped + 1 + look)
+	}
+	if gauge.judgeFor(stopped-1, stopped) == nil {
+		t.Error("the reader would wait for it")
+	}
+}
