@@ -123,10 +123,21 @@ func (m *migration) indexKeys(collection string) (keys []string) {
 	return keys
 }
 
+func (m *migration) wantSortedByIndex(collection string, filter bson.M, sort bson.D) {
+	m.Helper()
+	find := bson.D{{Key: "find", Value: collection}, {Key: "filter", Value: filter}, {Key: "sort", Value: sort}}
+	reply, err := m.admin.RunCommand(m.Context(), bson.D{{Key: "explain", Value: find}}).Raw()
+	m.ok(err)
+	if chosen := reply.Lookup("queryPlanner", "winningPlan").String(); !strings.Contains(chosen, "IXSCAN") || strings.Contains(chosen, `"SORT"`) {
+		m.Errorf("a sort by %v has the plan %s", sort, chosen)
+	}
+}
+
 func TestIndexesAreBuiltBeforeReady(t *testing.T) {
 	m := migrate(t, setup{file: "accept_lost: [person_lower_idx]", schema: `
 		CREATE TABLE person (id int PRIMARY KEY, mail text NOT NULL UNIQUE, phone text UNIQUE, born date, city text, seen timestamptz UNIQUE, at timestamptz, until timestamptz);
 		CREATE INDEX ON person (city, born DESC);
+		CREATE INDEX ON person (at DESC NULLS LAST, until, lower(city)) WHERE phone IS NULL;
 		CREATE UNIQUE INDEX ON person (lower(city)) WHERE born IS NULL;
 		CREATE TABLE stay (person int, day date, room int, PRIMARY KEY (person, day));
 		INSERT INTO person (id, mail, seen) SELECT g, g, '2020-01-01'::timestamptz + g * interval '1 microsecond' FROM generate_series(1, 50) g`})
@@ -135,6 +146,8 @@ func TestIndexesAreBuiltBeforeReady(t *testing.T) {
 			t.Fatalf("the indexes are %q, without %q", got, want)
 		}
 	}
+	m.wantSortedByIndex("person", bson.M{}, bson.D{{Key: "city", Value: 1}, {Key: "born", Value: -1}})
+	m.wantSortedByIndex("person", bson.M{"phone": nil}, bson.D{{Key: "at", Value: -1}, {Key: "until", Value: 1}})
 	m.sql("CREATE INDEX ON stay (room, day)")
 	m.awaitSchema()
 	m.cutover()

@@ -22,9 +22,10 @@ type Index struct {
 	Collation *Collation `json:"collation,omitempty"`
 	// Claim, if set, is the name under which a target keeps the rule by claims, in place of a unique index. Package mapping sets it.
 	Claim string `json:"claim,omitempty"`
-	// Declared says that the migration file asks for it, and that the source does not have it. Only such an index has Forms, one for each column.
-	Declared bool      `json:"declared,omitempty"`
-	Forms    []KeyForm `json:"forms,omitempty"`
+	// Declared says that the migration file asks for it, and that the source does not have it.
+	Declared bool `json:"declared,omitempty"`
+	// Forms, if set, has one for each column. A rule of the source has none.
+	Forms []KeyForm `json:"forms,omitempty"`
 }
 
 // KeyForm is how an index takes one of its columns.

@@ -47,13 +47,13 @@ func (f *facts) addSearched(t *tableFacts, r *Relation) {
 		}
 		found := Searched{OID: s.OID, Name: s.Name, Method: s.Method, IsRule: s.IsRule, Reads: s.Reads}
 		var lists [][]int
-		if slices.ContainsFunc(table.Indexes, func(ix record.Index) bool { return ix.Name == s.Name }) {
-			found.As = s.Name
+		if at := slices.IndexFunc(table.Indexes, func(ix record.Index) bool { return ix.Name == s.Name }); at >= 0 {
+			found.As, table.Indexes[at].Forms = s.Name, s.forms(table.Indexes[at].Columns)
 		} else {
 			lists = s.columnLists(r)
 		}
 		for _, columns := range lists {
-			index := record.Index{Name: s.Name, Columns: columns, Where: f.widerCondition(t, r, s)}
+			index := record.Index{Name: s.Name, Columns: columns, Forms: s.forms(columns), Where: f.widerCondition(t, r, s)}
 			if found.OfKey = s.Condition != "" && index.Where == nil && slices.Equal(columns, table.Key); found.OfKey {
 				continue
 			}
@@ -82,6 +82,19 @@ func (s searchedFacts) columnLists(r *Relation) (lists [][]int) {
 		}
 	}
 	return lists
+}
+
+// forms returns those of its first columns if they go in different directions, since only an index that has those serves a sort by them.
+// An index is read backwards as well, so the first ascends. A rule has none.
+func (s searchedFacts) forms(columns []int) []record.KeyForm {
+	forms := make([]record.KeyForm, len(columns))
+	for i := 0; !s.IsRule && i < min(len(forms), len(s.Keys)); i++ {
+		forms[i].Descending = s.Keys[i].Descends != s.Keys[0].Descends
+	}
+	if !slices.Contains(forms, record.KeyForm{Descending: true}) {
+		return nil
+	}
+	return forms
 }
 
 // searchedByValue reports whether a column's usual operators look for its value, or an element's, and not for an overlap or a word.

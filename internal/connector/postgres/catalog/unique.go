@@ -51,6 +51,7 @@ type keyFacts struct {
 	Collation uint32
 	// Usual says that it is compared as its type always is, and AsText that it is compared as text.
 	Usual, AsText bool
+	Descends      bool
 }
 
 type policyFacts struct {

@@ -140,7 +140,19 @@ func (s succession) inherit() bool {
 		return false
 	}
 	s.t.Former, s.t.FormerUntil = former, until
+	s.keepAscending()
 	return true
+}
+
+// keepAscending leaves an index as an earlier release planned it, with no directions, so that an upgrade builds none again.
+func (s succession) keepAscending() {
+	for i, index := range s.t.Indexes {
+		if !index.Declared && slices.ContainsFunc(s.old.Indexes, func(was record.Index) bool {
+			return was.Name == index.Name && was.Forms == nil && slices.EqualFunc(was.Columns, index.Columns, func(a, b int) bool { return s.places[a] == b })
+		}) {
+			s.t.Indexes[i].Forms = nil
+		}
+	}
 }
 
 // keepDefaults keeps the meaning of the documents that lack a field. A default changes only

@@ -6,7 +6,7 @@ WITH RECURSIVE tree (root, member) AS (
     SELECT tree.root, i.inhrelid FROM tree JOIN pg_inherits i ON i.inhparent = tree.member
 )
 SELECT tree.root, c.oid, c.relname, am.amname, i.indisunique OR i.indisexclusion, coalesce(pg_get_expr(i.indpred, namer), ''),
-       (SELECT jsonb_agg(jsonb_build_object('Column', coalesce(a.attname, ''), 'Usual', o.opcdefault) ORDER BY place)
+       (SELECT jsonb_agg(jsonb_build_object('Column', coalesce(a.attname, ''), 'Usual', o.opcdefault, 'Descends', i.indoption[place::int - 1] & 1 = 1) ORDER BY place)
         FROM unnest((i.indkey::int2[])[0:i.indnkeyatts - 1], i.indclass::oid[]) WITH ORDINALITY AS k (number, class, place)
         JOIN pg_opclass o ON o.oid = k.class
         LEFT JOIN pg_attribute a ON (a.attrelid, a.attnum) = (i.indrelid, k.number)),
