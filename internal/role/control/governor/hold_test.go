@@ -24,9 +24,12 @@ func TestAHoldStopsAllBulkWorkAndEndsByItself(t *testing.T) {
 			},
 		} {
 			go func() {
-				if pace() == nil && pace() == nil {
-					done <- name
+				for range 2 { // The first piece is let through, and has to be paid for.
+					if pace() != nil {
+						return
+					}
 				}
+				done <- name
 			}()
 		}
 		r.run(8*time.Second, quick)
