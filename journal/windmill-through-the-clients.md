@@ -44,7 +44,7 @@ Nulls sort first on MongoDB, which happens to be this queue's `DESC NULLS LAST`,
 **The application could not be rehearsed.** Its code was all in `transaction`, which needs a gateway. A stand-in gateway in `rehearse` would have needed a port, a process that stays, and the Go client's stream.
 The clients' `rehearsal` reads the mark and counters in the scratch database instead. The same writers then made 632 transactions there, and the review passed.
 
-**The migration file.** Of 29 saved forms and 55 typing slips none was misread in silence. An exclusion such as `“card_*”` or `card_*,` got only a warning while its tables were copied, and is now refused. Indenting with no-break spaces gave errors about fields.
+**The migration file.** Of 29 saved forms and some 50 typing slips none was misread in silence. An exclusion such as `“card_*”` or `card_*,` got only a warning while its tables were copied, and is now refused. Indenting with no-break spaces gave errors about fields.
 
 ## Left as it is
 
