@@ -28,7 +28,27 @@ The two ways took turns, three times, on a busy machine.
 | The fifth session's p99, ms | 18, 18, 19 | 3.0, 2.0, 3.9 |
 | Its longest wait, ms | 24, 22, 24 | 21, 21, 19 |
 
-The server's data was in memory. A table stays locked until its commit, so on a slow disk the application waits for the same commits as before, closer together.
-900 tables at the peak have not been run with this. Tables that always have a writer gain nothing, and each costs one more wait of 1 ms for every round.
+The server's data was in memory. Tables that always have a writer gain nothing, and each costs one more wait of 1 ms for every round.
+
+## 900 tables under 80,000 writes a second
+
+Each table took 3.5 ms of the server, of which a third was planning the same statements again. On 32 machines it also waited for its commit, with the table locked.
+Twenty sessions wrote hundreds of tables in each transaction, on 12 cores, with the data in memory. Each row adds to the one above.
+
+| | Seconds to prepare the side |
+|---|---|
+| In turn, with [the earlier guard](a-guard-for-each-table.md) | 16.7, in one run |
+| Free tables first, and the shared guard | 7.1, 8.2 |
+| **Generic plans, one durable commit after the rounds, and no wait for autovacuum within them** | 4.5, 5.3 |
+| The lock first, with `NOWAIT`, so that a failure costs nothing | 9.9, 6.2 |
+
+The last was taken out again. A wait of 1 ms keeps new writers out, and so often ends with the lock, where `NOWAIT` needs a table that is free already.
+With generic plans one look at the statistics objects took the wrong index, and grew with their number. It now names both.
+
+On an idle server 900 tables took 3.2 s against 4.0, and 9,000 took 26 s against 34, in one run each. So the time grows no faster than the tables.
+
+**What is left.** While the tables are enlisted the application's sessions take twice their CPU: each of eight statements a table has every session look through its prepared statements.
+A table that always has a writer costs the application a wait as long as its transactions, and Tidemark ten times that. To wait for several at once would not help, since writers that queue at one hold the others.
+Only adding those guards during the copy would take them out of `start`. That is not built.
 
 **Test.** `TestBusyTablesKeepNoOtherFromJoining`.

@@ -94,10 +94,6 @@ BEGIN
     EXECUTE format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE', t);
     PERFORM _tidemark.hold(migration_id);
     published := EXISTS (SELECT FROM _tidemark.tables JOIN _tidemark.present USING (root, publication) WHERE root = t);
-    -- A caller that will hardly wait learns of a writer before the work is done, and has nobody queue.
-    IF NOT published AND patience_ms = 1 AND (SELECT relkind = 'r' FROM pg_class WHERE oid = t) THEN
-        EXECUTE format('LOCK TABLE %s IN SHARE ROW EXCLUSIVE MODE NOWAIT', t);
-    END IF;
     PERFORM _tidemark.enrol(t);
     unguarded := ARRAY(SELECT member FROM _tidemark.unguarded_of(ARRAY[t::oid]) ORDER BY member <> root);
     -- The application waits from here to the commit. The lock keeps a transaction from writing both before and after the table is published.
