@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -205,4 +206,29 @@ func TestRowsAreCountedInATableWithNoStatistics(t *testing.T) {
 	chunk, err := f.side.Scan(f.ctx, side.ScanRequest{Table: f.table("narrow"), MaxBytes: 100, Sample: true})
 	f.ok(err)
 	f.require(len(chunk.Entries) > 0 && chunk.High == nil, "a sample has %d rows and the watermark %v", len(chunk.Entries), chunk.High)
+}
+
+func TestOnlyWritersThatHadEndedAreBelowAChunksHorizon(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	scan := func() side.Chunk {
+		chunk, err := f.side.Scan(f.ctx, side.ScanRequest{Table: f.table("acct"), MaxBytes: 1 << 20, Writers: true})
+		f.ok(err)
+		f.require(len(chunk.Entries) == 1000 && len(chunk.Writers) == 1000, "%d rows have %d writers", len(chunk.Entries), len(chunk.Writers))
+		return chunk
+	}
+	f.exec("UPDATE acct SET bal = 1 WHERE id = 1")
+	open := f.session(pgtest.App).do("BEGIN; UPDATE acct SET bal = 1 WHERE id = 2; SAVEPOINT s; UPDATE acct SET bal = 1 WHERE id = 3; RELEASE s")
+	f.exec("CREATE TEMPORARY TABLE a_later_commit ()")
+	earlier := scan()
+	open.do("COMMIT")
+	f.exec("UPDATE acct SET bal = 1 WHERE id = 4")
+	f.admin("VACUUM FREEZE acct")
+	var fresh []int
+	for i, writer := range scan().Writers {
+		if writer >= earlier.Ended {
+			fresh = append(fresh, i+1)
+		}
+	}
+	f.require(slices.Equal(fresh, []int{2, 3, 4}), "the rows written since the earlier chunk are %v", fresh)
 }

@@ -59,6 +59,8 @@ type ScanRequest struct {
 	// Finite lets Rest leave out any stretch of the range that has no row now, as if it had been read now.
 	// A reader that has to wait for replay would otherwise follow a table's new keys for ever.
 	Finite bool
+	// Writers asks for the chunk's, if the side knows them.
+	Writers bool
 	// Sample says that the chunk needs no watermark. Outside a migration, nothing may then be written.
 	Sample bool
 	// AsOf, if not empty, is a head of the side, or the High of an earlier chunk. The chunk
@@ -80,6 +82,10 @@ type Chunk struct {
 	// High is the high watermark in each stream that the chunk's keys belong
 	// to: the chunk holds no later commit. An open log soon reaches it.
 	High Positions
+	// Writers, if not empty, has a number for the transaction that last wrote each entry. All whose
+	// numbers are below Ended had ended by High, which also holds for the writers of any other chunk.
+	Writers []uint64
+	Ended   uint64
 	// Rest is the part of the range still to be read, unless Last is set.
 	Rest Range
 	Last bool

@@ -37,7 +37,7 @@ type Copier struct {
 // Divide is a Divider. It holds each shard's part of the chunk until replay has
 // reached the high watermark there. From then on a row is either current or has
 // been written by replay, and the shard discards the second kind.
-func (c Copier) Divide(ctx context.Context, chunk side.Chunk) (shares []Share, _ error) {
+func (c Copier) Divide(ctx context.Context, chunk side.Chunk) ([]Share, error) {
 	if err := c.accuseVanished(ctx, chunk.Vanished); err != nil || len(chunk.Entries) == 0 {
 		return nil, err
 	}
@@ -45,10 +45,20 @@ func (c Copier) Divide(ctx context.Context, chunk side.Chunk) (shares []Share, _
 		key := private.Data(c.Table.AppendKeyJSON(nil, chunk.Entries[i].Key))
 		return nil, private.Errorf("key %s of table %q cannot be read: %s", key, c.Table.Name, chunk.Entries[i].Problem)
 	}
+	high := chunk.High
+	old, earlier, fresh := c.Window.horizons.byAge(chunk, high, c.Job.Generation)
+	return append(c.shares(ctx, old, earlier, len(chunk.Entries), c.Window.turn), c.shares(ctx, fresh, high, len(chunk.Entries), c.Window.laterTurn)...), nil
+}
+
+// shares returns a share for each part's rows, out of a chunk of so many.
+func (c Copier) shares(ctx context.Context, rows []side.Entry, high side.Positions, of int, turn func(ctx context.Context, part int, hold, load func() error) error) (shares []Share) {
+	if len(rows) == 0 {
+		return nil
+	}
 	layout := c.Target.Layout()
-	parts, high := c.scatter(layout, chunk.Entries), chunk.High
+	parts := c.scatter(layout, rows)
 	// If all began at part 0, the workers would load the same few shards at a time.
-	first := c.partOf(layout, chunk.Entries[0])
+	first := c.partOf(layout, rows[0])
 	for i := range parts {
 		part := (first + i) % len(parts)
 		entries := parts[part]
@@ -59,12 +69,12 @@ func (c Copier) Divide(ctx context.Context, chunk side.Chunk) (shares []Share, _
 		if !c.Job.HasShard(shard) {
 			continue
 		}
-		if len(entries) < len(chunk.Entries) {
+		if len(entries) < of {
 			detach(entries)
 		}
 		shares = append(shares, Share{Bytes: bytesOf(entries), Do: func() (tally plan.Tally, err error) {
 			hold := func() error { return plan.Blame(c.Hold.AwaitPart(ctx, part, c.Job.Generation, high), false, shard) }
-			err = c.Window.turn(ctx, part, hold, func() error {
+			err = turn(ctx, part, hold, func() error {
 				n, err := c.load(ctx, side.Load{Shard: shard, Generation: c.Job.ID, Table: c.Table, Entries: entries, Moved: c.Moved})
 				tally.Discarded = int64(n)
 				return plan.Blame(err, false, shard)
@@ -72,7 +82,7 @@ func (c Copier) Divide(ctx context.Context, chunk side.Chunk) (shares []Share, _
 			return tally, err
 		}})
 	}
-	return shares, nil
+	return shares
 }
 
 // detach moves some of a chunk's rows to memory of their own, so that a shard which is behind keeps no other's.

@@ -13,6 +13,7 @@
 //  1. Every lane takes up the copy's generation. The tables are wiped, and their gates, which admit loads, are opened.
 //  2. The source waits until all that it has logged is visible. That is the low watermark of every chunk.
 //  3. Workers read chunks, and hold each shard's part until replay has passed the chunk's high watermark there.
+//     Where the source tells who wrote each row, the old rows wait only for that of a chunk read some seconds earlier.
 //  4. The shard loads a row only if replay has not written its key. While the gate is open, a replayed delete leaves a
 //     marker, and an update that lacks some columns leaves a stub that the load completes.
 //  5. The gates close, the markers go, and the indexes are built.

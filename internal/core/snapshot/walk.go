@@ -201,6 +201,7 @@ func (w *Walk) read(ctx context.Context, reader side.Scanner, request side.ScanR
 func extend(chunk *side.Chunk, part side.Chunk, toCome int) {
 	chunk.Rest, chunk.Last, chunk.Sums, chunk.Hashed = part.Rest, part.Last, part.Sums, part.Hashed
 	chunk.High.Raise(part.High)
+	chunk.Writers, chunk.Ended = append(chunk.Writers, part.Writers...), part.Ended
 	chunk.Vanished = append(chunk.Vanished, part.Vanished...)
 	switch {
 	case len(chunk.Entries) > 0:

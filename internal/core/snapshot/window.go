@@ -44,10 +44,16 @@ type Window struct {
 	parts []*semaphore.Weighted
 	// Of the parts of chunks that have their turn, some are held for replay, and the rest are loading.
 	held, loading atomic.Int64
+	// trailing counts those that are held before their turn.
+	trailing atomic.Int64
+	horizons horizons
 }
 
 // WaitsForReplay reports whether more of what is in flight waits for replay than for the target.
-func (w *Window) WaitsForReplay() bool { return w.held.Load() > w.loading.Load() }
+func (w *Window) WaitsForReplay() bool {
+	loading := w.loading.Load()
+	return w.held.Load() > loading || loading == 0 && w.trailing.Load() > 0
+}
 
 // NewWindow returns the window of a worker with so many slots and cores, between sides with these layouts.
 func NewWindow(source, target side.Layout, slots, cores int) *Window {
@@ -90,7 +96,7 @@ func (w *Window) turn(ctx context.Context, part int, hold, load func() error) er
 	}
 	defer w.parts[part].Release(1)
 	w.held.Add(1)
-	err := hold()
+	err := w.horizons.timed(hold)
 	if w.held.Add(-1); err != nil {
 		return err
 	}
@@ -101,6 +107,16 @@ func (w *Window) turn(ctx context.Context, part int, hold, load func() error) er
 	}
 	defer w.loads.Release(1)
 	return load()
+}
+
+// laterTurn is turn for a few rows that wait longer than the rest. They would keep those from their turns.
+func (w *Window) laterTurn(ctx context.Context, part int, hold, load func() error) error {
+	w.trailing.Add(1)
+	err := w.horizons.timed(hold)
+	if w.trailing.Add(-1); err != nil {
+		return err
+	}
+	return w.turn(ctx, part, func() error { return nil }, load)
 }
 
 func scansFor(bytes, each int) int { return (bytes + each - 1) / each }

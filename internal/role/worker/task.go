@@ -77,6 +77,7 @@ func (w *worker) work(claim *task) func(context.Context) error {
 	case t.Kind == plan.CopyRows:
 		request.SkipDamaged = true // On the target such a row would have a good checksum. The sweep reports it as missing.
 		request.Finite = true      // Replay brings every row that comes after the low watermark.
+		request.Writers = true
 		divide = snapshot.Copier{
 			Target: direction.Standby, Job: job, Table: table, Window: w.scope.window, Hold: w.scope.tracker, Accuse: checker.Accuse,
 			Moved: func() { claim.stored.Store(true) },

@@ -81,7 +81,10 @@ func (s *Reader) Scan(ctx context.Context, request side.ScanRequest) (side.Chunk
 	s.sizing.Lock()
 	s.rowBytes[kind] = c.rowBytes
 	s.sizing.Unlock()
-	if !request.Sample {
+	if c.asksWriters() {
+		err = s.numberWriters(ctx, &c.chunk)
+	}
+	if !request.Sample && err == nil {
 		c.chunk.High, err = s.HighWatermark(ctx)
 	}
 	return c.chunk, err
@@ -97,6 +100,13 @@ type chunker struct {
 	chunk    side.Chunk
 
 	rowBytes, keptBytes, surplusBytes int
+	// writer is that of the row being read.
+	writer uint32
+}
+
+// asksWriters is false for a family, whose deleted rows leave no trace, and for rows that their index alone can give.
+func (c *chunker) asksWriters() bool {
+	return c.request.Writers && !c.request.Table.Embeds() && len(c.columns.Chosen) > len(c.request.Table.Key)
 }
 
 func (c *chunker) fill(ctx context.Context, conn *pgxpool.Conn) error {
@@ -149,8 +159,12 @@ func (c *chunker) read(ctx context.Context, conn *pgxpool.Conn, limit int) error
 	if err != nil {
 		return err
 	}
+	columns := c.columns.ListHashing(c.request.Hash)
+	if c.asksWriters() {
+		columns, q.Writer = columns+", t.xmin", func(xid uint32) { c.writer = xid }
+	}
 	q.SQL = fmt.Sprintf("SELECT %s FROM %s AS t WHERE %s ORDER BY %s LIMIT %d",
-		c.columns.ListHashing(c.request.Hash), c.columns.SQL, within, store.KeyOrder(c.columns.Relation), limit)
+		columns, c.columns.SQL, within, store.KeyOrder(c.columns.Relation), limit)
 	c.families.Extend(&q)
 	c.chunk.Entries = slices.Grow(c.chunk.Entries, min(limit, 1<<16))
 	result, err := sendScan(ctx, conn.Conn().PgConn(), &q)
@@ -197,6 +211,9 @@ func (c *chunker) take(row record.Row) (err error) {
 	}
 	c.keptBytes += len(row) + omitted
 	c.chunk.Omitted += omitted
+	if c.asksWriters() {
+		c.chunk.Writers = append(c.chunk.Writers, uint64(c.writer))
+	}
 	c.chunk.Entries = append(c.chunk.Entries, entryOf(&c.arena, c.request.Table, row, c.request.KeysOnly, c.families))
 	return nil
 }

@@ -99,6 +99,13 @@ func (c *conn) Scan(ctx context.Context, request side.ScanRequest) (side.Chunk, 
 			size += len(entries[n].Key) + len(entries[n].Row)
 		}
 		chunk := c.store.chunk(entries[:n], request.KeysOnly)
+		if request.Writers && len(c.store.shards) == 1 && !request.Table.Embeds() {
+			// The newest version stands in for one that is still visible, which is older.
+			for _, entry := range chunk.Entries {
+				chunk.Writers = append(chunk.Writers, c.store.cell(request.Table, entry.Key).commit)
+			}
+			chunk.Ended = chunk.High[0].Commit + 1
+		}
 		if chunk.Last = n == len(entries); !chunk.Last {
 			chunk.Rest = side.Range{From: entries[n].Key, To: request.Range.To}
 		}

@@ -35,6 +35,8 @@ type cell struct {
 	problem   string
 	visibleAt time.Time
 	previous  *cell
+	// commit is the one that wrote it.
+	commit uint64
 }
 
 func (c *cell) exists() bool { return c.Row != nil || c.problem != "" }
@@ -148,7 +150,7 @@ func (d *draft) get(t *record.Table, key record.Key) *cell {
 }
 
 func (d *draft) set(t *record.Table, key record.Key, c cell) {
-	c.Row, c.previous = slices.Clone(c.Row), d.get(t, key)
+	c.Row, c.previous, c.commit = slices.Clone(c.Row), d.get(t, key), uint64(len(d.shard.log)+1)
 	d.cells[address{t.Name, string(key)}] = &c
 	d.written = append(d.written, write{t, key, c.Version})
 }
