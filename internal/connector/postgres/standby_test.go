@@ -37,6 +37,20 @@ func TestScansUseAStandbyOnlyWhileItKeepsUp(t *testing.T) {
 	f.require(len(f.scan("acct")) == 998, "the scan read a stale standby")
 }
 
+func TestScanOfAStandbyKeepsNoSnapshotForAWholeChunk(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), "CREATE TABLE wide (id int PRIMARY KEY, note text); INSERT INTO wide SELECT g, repeat('x', 1000) FROM generate_series(1, 5000) g")
+	f.admin("CREATE EXTENSION pg_stat_statements")
+	whole, rows := f.scan("wide"), content{}
+	standby := f.on(f.server.NewStandby(t, "standby", "shared_preload_libraries = pg_stat_statements"))
+	f.config.URL += fmt.Sprint("&tidemark_standbys=127.0.0.1:", standby.server.Port)
+	f.side = f.open()
+	chunks := f.scanRange(rows, side.ScanRequest{Table: f.table("wide"), MaxBytes: 4 << 20})
+	f.same("wide", rows, whole)
+	f.require(len(chunks) == 2, "5 MB came in %d chunks", len(chunks))
+	standby.want("SELECT sum(calls) >= 6 FROM pg_stat_statements WHERE query ~ 'wide.* ORDER BY'", "true")
+}
+
 func TestIndexThatOnlyAStandbySearchesIsInUse(t *testing.T) {
 	t.Parallel()
 	f := unprepared(t, ownDatabase(t), acct+"CREATE INDEX by_note ON acct (id) WHERE length(note) > 9")

@@ -25,6 +25,9 @@ const (
 	// maxSurplusBytes is how much of a result is read and dropped, once its
 	// chunk is full, before it is cheaper to hang up.
 	maxSurplusBytes = 4 << 20
+	// standbyStatementBytes is a quarter of what a full chunk asks for. A standby's replay stands still
+	// for as long as a statement has a snapshot that could see a row which the primary has pruned.
+	standbyStatementBytes = 960 << 10
 )
 
 var errSurplus = errors.New("the result is far larger than its chunk")
@@ -113,7 +116,11 @@ func (c *chunker) fill(ctx context.Context, conn *pgxpool.Conn) error {
 	for !c.chunk.Last && (c.keptBytes == 0 || c.keptBytes < c.request.MaxBytes*3/4) {
 		limit := probeRows
 		if c.rowBytes > 0 {
-			limit = yield.Rows(ctx, c.rowBytes, max(1, (c.request.MaxBytes-c.keptBytes)*15/16/c.rowBytes))
+			bytes := (c.request.MaxBytes - c.keptBytes) * 15 / 16
+			if conn.Conn().PgConn().ParameterStatus("in_hot_standby") == "on" {
+				bytes = min(bytes, standbyStatementBytes)
+			}
+			limit = yield.Rows(ctx, c.rowBytes, max(1, bytes/c.rowBytes))
 		}
 		if yield.Asked(ctx) {
 			limit = 1 << (bits.Len(uint(limit)) - 1) // so that one statement is like the last
