@@ -30,7 +30,7 @@ func (f *fixture) slotCreation() string {
 }
 
 func TestStateOfAnEarlierFormatIsUpgradedInPlace(t *testing.T) {
-	for _, format := range []string{"format1", "format2", "format3", "format4", "format5", "format7"} {
+	for _, format := range []string{"format1", "format2", "format3", "format4", "format5", "format7", "format8"} {
 		t.Run(format, func(t *testing.T) { upgradeInPlace(t, format) })
 	}
 }
@@ -62,7 +62,7 @@ func upgradeInPlace(t *testing.T, format string) {
 	}
 	f.ok(processes.Wait())
 	f.side = f.open()
-	f.want("SELECT obj_description('_tidemark'::regnamespace)", "Tidemark state, format 8")
+	f.want("SELECT obj_description('_tidemark'::regnamespace)", "Tidemark state, format 9")
 	f.require(len(f.changes(f.start)) == 1 && f.revision("child") == revision, "the log or the revision did not survive")
 	f.session(pgtest.App).refused(denied, "SELECT FROM parent")
 	f.ok(f.side.Reshape(f.ctx))
@@ -91,6 +91,17 @@ func TestWaveFollowsOneThatAnEarlierVersionFinished(t *testing.T) {
 	f.prepare()
 	app := f.session(pgtest.App).do("GRANT ALL ON acct TO payments; DELETE FROM pay")
 	app.fenced(append(acctReads, acctWrites...)...)
+}
+
+func TestSequencesOfAnUpgradedMigrationAreReopened(t *testing.T) {
+	t.Parallel()
+	f := unprepared(t, sharedDatabase(t), "CREATE TABLE orders (id serial PRIMARY KEY); INSERT INTO orders DEFAULT VALUES")
+	f.installOld("format8").do("SELECT _tidemark.publish('m1'); SELECT _tidemark.enlist('m1', 'public.orders', 0)")
+	f.side = f.open()
+	f.ok(f.side.CloseSequences(f.ctx, []side.Counter{{Sequence: "orders_id_seq"}}))
+	f.ok(f.side.Retire(f.ctx, false))
+	f.session(pgtest.Migrator).do("SELECT _tidemark.restore_privileges(); DROP SCHEMA _tidemark CASCADE")
+	f.want("SELECT nextval('orders_id_seq')", "2")
 }
 
 func (f *fixture) wantSpoolToWork() {
