@@ -43,7 +43,7 @@ func drawNumbers(t testing.TB, c *client.Client, table string, count int) (drawn
 }
 
 func TestNoNumberIsGivenTwiceAndADeclaredCollectionBlocksNothing(t *testing.T) {
-	m := prepare(t, setup{schema: numberedOrders + "; CREATE TABLE archive (id bigint DEFAULT nextval('orders_id_seq'))"})
+	m := prepare(t, setup{schema: numberedOrders + "; CREATE TABLE legacy (id serial PRIMARY KEY); CREATE TABLE archive (id bigint DEFAULT nextval('orders_id_seq'))"})
 	m.did(m.admin.Collection("sessions").InsertOne(t.Context(), bson.M{}))
 	m.cli.Must("start", "-f", m.cli.File(fmt.Sprintf("name: ledger\nsource: {url: %q, app_users: [%s]}\ntarget: {url: %q, app_users: [%s], collections: [sessions, carts]}\nexclude_tables: [archive]\n",
 		m.sourceURL, pgtest.App, m.targetURL, mongotest.AppUser)))
@@ -92,8 +92,10 @@ func TestNoNumberIsGivenTwiceAndADeclaredCollectionBlocksNothing(t *testing.T) {
 		t.Fatalf("finish over a shared sequence: %s", output)
 	}
 	m.did(m.judge().Exec(t.Context(), "CREATE SEQUENCE falling INCREMENT -1; ALTER TABLE archive ALTER id SET DEFAULT nextval('falling')"))
+	m.wantRows("SELECT nextval('legacy_id_seq')", "(1)")
 	m.settle()
 	m.cli.Must("finish")
+	m.wantRows("SELECT nextval('legacy_id_seq')", "(2)")
 	if err := m.judge().QueryRow(t.Context(), "SELECT nextval('orders_id_seq')").Scan(&next); err == nil {
 		t.Errorf("PostgreSQL gave %d after finish", next)
 	}

@@ -24,6 +24,7 @@ type counter struct {
 	End        int64      `bson:"end"`
 	Cycles     bool       `bson:"cycles,omitempty"`
 	SharedWith string     `bson:"sharedWith,omitempty"`
+	Drawn      *int64     `bson:"-"`
 	Spare      []side.Run `bson:"-"`
 	Given      int64      `bson:"given"`
 	Migration  string     `bson:"migration"`

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
 func TestDrawTakesNumbersForGood(t *testing.T) {
@@ -89,4 +90,40 @@ func TestClosedSequenceGivesNothingAndRemembersItsLastNumber(t *testing.T) {
 	}
 	f.admin("SELECT _tidemark.reopen_sequences(id) FROM _tidemark.migration")
 	f.want("SELECT (nextval('replayed_id_seq'), nextval('falling_id_seq'), nextval('unused_id_seq'), obj_description('replayed_id_seq'::regclass))", "(71,-21,1,ours)")
+}
+
+func TestTableThatStaysSharesWhatItsFunctionsAndDomainsDraw(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, sharedDatabase(t), `CREATE TABLE orders (id serial PRIMARY KEY, a serial, b serial, c serial, d serial)`)
+	f.exec(`CREATE FUNCTION "nextA"() RETURNS bigint LANGUAGE plpgsql AS $$BEGIN RETURN nextval('ORDERS_A_SEQ'); END$$;
+		CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.id := "nextA"(); RETURN NEW; END$$;
+		CREATE TABLE by_trigger (id int); CREATE TRIGGER fill BEFORE INSERT ON by_trigger FOR EACH ROW EXECUTE FUNCTION fill();
+		CREATE FUNCTION next_b() RETURNS bigint RETURN nextval('orders_b_seq'); CREATE TABLE by_default (id int DEFAULT next_b());
+		CREATE DOMAIN numbered AS int DEFAULT nextval('orders_c_seq'); CREATE TABLE by_domain (id numbered);
+		CREATE FUNCTION unused() RETURNS bigint RETURN nextval('orders_d_seq')`)
+	counters, err := f.side.LastNumbers(t.Context())
+	f.ok(err)
+	shared := map[string]string{}
+	for _, c := range counters {
+		shared[c.Sequence] = c.SharedWith
+	}
+	const want = "map[orders_a_seq:by_trigger orders_b_seq:by_default orders_c_seq:by_domain orders_d_seq: orders_id_seq:]"
+	f.require(fmt.Sprint(shared) == want, "the sequences are shared as %v", shared)
+}
+
+func TestNumbersThatACrashSkipsDoNotCountAsDrawn(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), `CREATE TABLE orders (id serial PRIMARY KEY); INSERT INTO orders DEFAULT VALUES`)
+	want := func(last, drawn int64) {
+		f.Helper()
+		counters, err := f.open().LastNumbers(t.Context())
+		f.ok(err)
+		f.require(counters[0].Last == last && *counters[0].Drawn == drawn, "it is at %d, and has been drawn to %d", counters[0].Last, *counters[0].Drawn)
+	}
+	want(1, 1)
+	f.server.Kill()
+	f.ok(f.server.Start(f.ctx))
+	want(33, 1)
+	f.session(pgtest.App).do("SELECT nextval('orders_id_seq')")
+	want(34, 34)
 }

@@ -37,7 +37,7 @@ type Keeper struct {
 	// Source is nil where the migration has finished.
 	Source side.Drawer
 	Target side.CounterStore
-	// Witness is needed to give numbers, and to hand over without a Source.
+	// Witness is needed to give numbers, and to hand over.
 	Witness Witness
 }
 

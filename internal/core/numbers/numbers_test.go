@@ -38,7 +38,11 @@ func newSides(last, step, end int64) *sides {
 func (s *sides) LastNumbers(context.Context) ([]side.Counter, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return []side.Counter{s.sequence}, nil
+	sequence := s.sequence
+	if !s.closed {
+		sequence.Drawn = new(sequence.Last)
+	}
+	return []side.Counter{sequence}, nil
 }
 
 func (s *sides) Draw(_ context.Context, name string, count int64, after *int64) (side.Counter, error) {
@@ -268,6 +272,33 @@ func TestOnlySpareNumbersAreGivenWhileTheWitnessIsDown(t *testing.T) {
 	must(t, err)
 	if drawn, err := d.Next(t.Context(), "s", 1); !errors.Is(err, errDown) {
 		t.Errorf("got %v, %v", drawn, err)
+	}
+}
+
+func TestFinishLeavesOpenASequenceThatOnlyTheSourceDrawsFrom(t *testing.T) {
+	for name, c := range map[string]struct {
+		draw  func(*sides)
+		stays bool
+	}{
+		"nobody":     {func(*sides) {}, false},
+		"the source": {func(s *sides) { s.sequence.Last++ }, true},
+		"both":       {func(s *sides) { next(t, s.keeper(1), 1); s.sequence.Last++ }, false},
+		"a gateway, before a restore": {func(s *sides) {
+			backup := s.stored
+			next(t, s.keeper(1), 1)
+			s.stored = backup
+		}, false},
+		"the source, after a finish without it": {func(s *sides) { must(t, s.alone(1).HandOver(t.Context())); s.sequence.Last++ }, false},
+	} {
+		s := newSides(7, 1, math.MaxInt64)
+		must(t, s.keeper(1).Set(t.Context()))
+		c.draw(s)
+		for range 2 {
+			must(t, s.keeper(1).HandOver(t.Context()))
+			if s.closed == c.stays || s.stored.FinishedBy == "" != c.stays {
+				t.Errorf("%s drew: closed is %v, and the counter %+v", name, s.closed, s.stored)
+			}
+		}
 	}
 }
 

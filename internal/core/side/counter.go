@@ -19,6 +19,8 @@ type Counter struct {
 	Cycles          bool
 	// SharedWith names a table that stays on the source and may draw from the sequence too, if there is one.
 	SharedWith string
+	// Drawn, if set, is a number that the sequence has reached by being drawn from. Last may be further, as after a crash. It is never stored.
+	Drawn *int64
 	// Spare is what a Draw has taken. It is never stored, or a restore would bring it back.
 	Spare []Run
 	// Given counts the numbers that have been reserved since the cutover that Migration and Epoch name.

@@ -21,24 +21,37 @@ import (
 	"github.com/tidemark/tidemark/internal/core/spec"
 )
 
+// routineWords has the words in the body of a row of pg_proc, named p: as they are written, and in lower case.
+const routineWords = `regexp_split_to_array(
+	(SELECT body || ' ' || lower(body) FROM coalesce(pg_get_function_sqlbody(p.oid), p.prosrc) AS body), '[^\w$]+')`
+
 // usableSequences takes the migration's tables, a sequence's name, which is empty for all, the schema tools' tables and the migration.
 // It leaves out those that only other tables use, or that another migration has closed. A table that an earlier migration has moved shares none.
+// A table that stays shares one that its defaults or triggers name, also through domains and functions.
 // Any table that stays may draw by a plain nextval from a sequence that no migrated table is tied to, or that cannot be closed.
 const usableSequences = `
-	WITH planned AS MATERIALIZED (
+	WITH RECURSIVE planned AS MATERIALIZED (
 		SELECT c.oid FROM unnest($1::text[], $2::text[]) AS t (schema, name)
 		JOIN pg_catalog.pg_namespace n ON nspname = schema::name JOIN pg_catalog.pg_class c ON (relname, relnamespace) = (t.name::name, n.oid)
 	), staying AS MATERIALIZED (
 		SELECT t.oid, relname, regexp_replace(t.oid::regclass::text, '^public[.]', '') AS name FROM pg_catalog.pg_class t JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
 		WHERE relkind IN ('r', 'p') AND nspname !~ '^(pg_|_tidemark|information_schema$)' AND t.oid NOT IN (TABLE planned)
 		  AND coalesce(pg_partition_root(t.oid), t.oid) NOT IN (TABLE planned) AND t.oid NOT IN (` + state.MovedTables + `)
+	), called (name, routine) AS (
+		SELECT min(name), routine FROM staying t, LATERAL (
+			SELECT tgfoid FROM pg_catalog.pg_trigger WHERE tgrelid = t.oid AND NOT tgisinternal
+			UNION ALL SELECT refobjid FROM pg_catalog.pg_attrdef d JOIN pg_catalog.pg_depend ON (classid, objid, refclassid) = ('pg_attrdef'::regclass, d.oid, 'pg_proc'::regclass)
+			WHERE adrelid = t.oid OFFSET 0) AS direct (routine) GROUP BY routine
+		UNION
+		SELECT name, callee.oid FROM called JOIN pg_catalog.pg_proc p ON p.oid = routine, LATERAL (
+			SELECT oid FROM pg_catalog.pg_proc WHERE proname = ANY ((` + routineWords + `)::name[])
+			AND pronamespace::regnamespace::text !~ '^(pg_|_tidemark)' OFFSET 0) AS callee
 	), triggered AS MATERIALIZED (
-		SELECT name, regexp_split_to_array(lower(prosrc), '[^\w$]+') AS words
-		FROM staying t JOIN pg_catalog.pg_trigger ON tgrelid = t.oid AND NOT tgisinternal JOIN pg_catalog.pg_proc p ON p.oid = tgfoid
+		SELECT name, ` + routineWords + ` AS words FROM called JOIN pg_catalog.pg_proc p ON p.oid = routine
 	)
 	SELECT seqrelid, seqrelid::regclass::text, own.name, seqincrement, last, seqcycle, closed[2]::int8, closable, coalesce(
 		(SELECT min(name) FROM staying WHERE oid = ANY (users)),
-		(SELECT min(name) FROM triggered WHERE lower(s.relname) = ANY (words)),
+		(SELECT min(name) FROM triggered WHERE s.relname = ANY (words)),
 		CASE WHEN NOT (closable AND tied) THEN (
 			SELECT min(name) || ', for all that can be told' FROM staying t WHERE lower(t.relname) <> ALL ($4::text[])
 			AND NOT EXISTS (SELECT FROM pg_catalog.pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, t.oid, 'e'))) END, '')
@@ -49,6 +62,9 @@ const usableSequences = `
 		SELECT ARRAY(SELECT refobjid FROM pg_catalog.pg_depend WHERE (classid, objid, refclassid) = ('pg_class'::regclass, seqrelid, 'pg_class'::regclass)) AS owners,
 		       ARRAY(SELECT adrelid FROM pg_catalog.pg_depend JOIN pg_catalog.pg_attrdef d ON d.oid = objid
 		             WHERE (classid, refclassid, refobjid) = ('pg_attrdef'::regclass, 'pg_class'::regclass, seqrelid)
+		             UNION ALL SELECT typed.objid FROM pg_catalog.pg_depend domain
+		             JOIN pg_catalog.pg_depend typed ON (typed.classid, typed.refclassid, typed.refobjid) = ('pg_class'::regclass, domain.classid, domain.objid)
+		             WHERE (domain.classid, domain.refclassid, domain.refobjid) = ('pg_type'::regclass, 'pg_class'::regclass, seqrelid)
 		             UNION ALL SELECT refobjid FROM pg_catalog.pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, seqrelid, 'i')) AS users
 		WHERE $3 IN ('', own.name) OFFSET 0) AS ties, LATERAL (
 		SELECT EXISTS (SELECT FROM unnest(owners || users) AS t WHERE t IN (TABLE planned)) AS tied) AS plan
@@ -89,6 +105,9 @@ const drawRuns = `
 	FROM (SELECT place, nextval($1::oid) AS number FROM (SELECT generate_series(1, $2::int8)) AS places (place) OFFSET 0) AS drawn
 	GROUP BY number - place * $3::int8::numeric ORDER BY min(place)`
 
+// loggedAhead is how many numbers a sequence may skip in a crash or a promotion, after which its log_cnt is 0.
+const loggedAhead = 32
+
 // closedAtOnce share a commit.
 const closedAtOnce = 100
 
@@ -114,7 +133,7 @@ func (s *Reader) sequences(ctx context.Context, name string) ([]sequence, error)
 	}
 	var statements strings.Builder
 	for _, q := range found {
-		fmt.Fprintf(&statements, "SELECT last_value, is_called FROM %s;", q.sql)
+		fmt.Fprintf(&statements, "SELECT last_value, is_called, log_cnt FROM %s;", q.sql)
 	}
 	return found, s.Pools.Control.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
 		results, err := conn.Conn().PgConn().Exec(ctx, statements.String()).ReadAll()
@@ -128,6 +147,12 @@ func (s *Reader) sequences(ctx context.Context, name string) ([]sequence, error)
 				q.closedAt = nil
 			} else if q.closedAt != nil {
 				q.Last = *q.closedAt
+				continue
+			}
+			if string(row[2]) != "0" {
+				q.Drawn = new(q.Last)
+			} else if before := q.Last - loggedAhead*q.Step; before < q.Last == (q.Step > 0) {
+				q.Drawn = &before
 			}
 		}
 		return err
