@@ -83,6 +83,12 @@ func convertElements(p mapping.Place, v reflect.Value) (_ any, err error) {
 
 func convertText(p mapping.Place, v reflect.Value) (any, error) {
 	switch isJSON := p.Type == record.JSON || p.Type == record.JSONB; {
+	case timeLayouts[p.Type] != "":
+		if text, err := convertTime(p, v.Interface()); err == nil {
+			return text, nil
+		}
+	case p.Type == record.Decimal && (v.CanInt() || v.CanFloat() || v.Kind() == reflect.String):
+		return decimalText(fmt.Sprint(v.Interface()), p.Scale), nil
 	case v.Kind() == reflect.String && p.Type == record.UUID:
 		return strings.ToLower(v.String()), nil
 	case v.Kind() == reflect.String:
@@ -96,6 +102,11 @@ func convertText(p mapping.Place, v reflect.Value) (any, error) {
 		return fmt.Sprint(v.Interface()), nil
 	}
 	return v.Interface(), nil
+}
+
+// timeLayouts spell the times that are kept as strings.
+var timeLayouts = map[record.Type]string{
+	record.Date: time.DateOnly, record.LocalTimestamp: "2006-01-02T15:04:05.000000", record.Timestamp: "2006-01-02T15:04:05.000000Z",
 }
 
 // convertTime keeps the microseconds of a time that has a companion. For a column with no zone, pgx goes by the clock on the wall.
@@ -115,6 +126,8 @@ func convertTime(p mapping.Place, value any) (_ any, err error) {
 	}
 	moment = moment.Truncate(time.Microsecond).Round(time.Duration(p.Tick) * time.Microsecond)
 	switch rest := moment.Nanosecond() / 1000 % 1000; {
+	case p.Kind == mapping.KindString:
+		return moment.UTC().Format(timeLayouts[p.Type]), nil
 	case p.Type == record.Date:
 		return moment.Truncate(24 * time.Hour), nil
 	case p.Kind == mapping.KindMicros:
@@ -133,6 +146,19 @@ func toScale(text string, scale *int) string {
 		}
 	}
 	return text
+}
+
+// decimalText spells a number as PostgreSQL prints it: at its scale, with no exponent, and with no sign on a zero.
+func decimalText(text string, scale *int) string {
+	number, ok := new(big.Rat).SetString(toScale(text, scale))
+	if !ok || scale == nil && !strings.ContainsAny(text, "eE") {
+		return text
+	}
+	digits, _ := number.FloatPrec()
+	if scale != nil {
+		digits = max(*scale, 0)
+	}
+	return number.FloatString(digits)
 }
 
 func nested(value any, inArray bool) (any, error) {
@@ -191,8 +217,12 @@ func lookup(fields bson.D, key string) (any, bool) {
 func idOf(t models.Table, row Row, round bool) (_ any, err error) {
 	var fields bson.D
 	for _, c := range keyOf(t) {
-		if !round {
+		if scale := c.Scale; !round {
 			c.Scale, c.Tick = nil, 0
+			exact, _ := convert(c.Place, row[c.Name], false)
+			if text, ok := exact.(string); ok && toScale(text, scale) == text {
+				c.Scale = scale // It only fills the text up.
+			}
 		}
 		if fields, err = appendFields(fields, c, row[c.Name]); err != nil {
 			return nil, err

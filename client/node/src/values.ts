@@ -48,16 +48,41 @@ function settleTime(column: Column, value: unknown, round: boolean): Moment {
   return new Moment(column.type === "date" ? below(micros, 86_400_000_000n) : below(micros + tick / 2n, tick));
 }
 
+const decimal = /^([+-]?)(\d*)(?:\.(\d*))?(?:e([+-]?\d{1,4}))?$/i;
+
 /** Rounds a half away from zero. */
 function toScale(value: unknown, scale: number): unknown {
-  const [, sign, whole, fraction = "", exponent = 0] = /^([+-]?)(\d*)(?:\.(\d*))?(?:e([+-]?\d{1,4}))?$/i.exec(String(value)) ?? [];
+  const [, sign, whole, fraction = "", exponent = 0] = decimal.exec(String(value)) ?? [];
   const excess = fraction.length - Number(exponent) - scale;
   if (whole === undefined || whole + fraction === "" || excess <= 0) return value;
   const unit = 10n ** BigInt(excess);
   return `${((BigInt(whole + fraction) + unit / 2n) / unit) * (sign === "-" ? -1n : 1n)}e${-scale}`;
 }
 
-function settleText(column: Column, value: unknown): unknown {
+/** Spells a number as PostgreSQL prints it, with no exponent. It drops no digit but a zero. */
+function decimalText(value: unknown, scale: number | undefined): unknown {
+  const [, sign, whole, fraction = "", exponent = 0] = decimal.exec(String(value)) ?? [];
+  if (whole === undefined || whole + fraction === "") return value;
+  const own = fraction.length - Number(exponent);
+  const places = Math.max(scale ?? own, 0);
+  const [digits, unit] = [BigInt(whole + fraction), 10n ** BigInt(Math.abs(own - places))];
+  if (own > places && digits % unit) return value;
+  const text = String(own > places ? digits / unit : digits * unit).padStart(places + 1, "0");
+  return (sign === "-" && digits ? "-" : "") + (places ? `${text.slice(0, -places)}.${text.slice(-places)}` : text);
+}
+
+/** How much of a time's text each type keeps. */
+const timeLengths: Record<string, number> = { date: 10, local_timestamp: 26, timestamp: 27 };
+
+function settleText(column: Column, value: unknown, round: boolean): unknown {
+  const length = timeLengths[column.type ?? ""];
+  if (length && (value instanceof Date || (typeof value === "string" && isoTime.test(value)))) {
+    const text = settleTime(column, value, round).toPostgres();
+    return text.slice(0, text.length - 27 + length);
+  }
+  if (column.type === "decimal" && typeof value !== "object") {
+    return decimalText(round && column.scale !== undefined ? toScale(value, column.scale) : value, column.scale);
+  }
   if (typeof value !== "string") return column.type?.startsWith("json") ? JSON.stringify(value) : value;
   if (column.type === "uuid") return value.toLowerCase();
   return column.width ? value + " ".repeat(Math.max(column.width - [...value].length, 0)) : value;
@@ -85,7 +110,7 @@ function settleValue(column: Column, kind: string | undefined, value: unknown, r
     case "decimal":
       return round && column.scale !== undefined ? toScale(value, column.scale) : value;
     case "string":
-      return settleText(column, value);
+      return settleText(column, value, round);
     case "int":
     case "long":
     case "double":

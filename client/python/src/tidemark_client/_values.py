@@ -31,6 +31,21 @@ def settle_decimal(column: Column, value: int | float | str | Decimal, rounded: 
     return number
 
 
+def time_text(column: Column, value: date | str, rounded: bool) -> str:
+    try:
+        moment = settle_time(column, datetime.fromisoformat(value) if isinstance(value, str) else value, rounded)
+    except ValueError:
+        return str(value)  # It may be Infinity. Either side judges it.
+    return moment.isoformat(timespec="microseconds").replace("+00:00", "Z") if isinstance(moment, datetime) else moment.isoformat()
+
+
+def decimal_text(column: Column, value: int | float | str | Decimal, rounded: bool) -> str:
+    """Spells a number as PostgreSQL prints it."""
+    number = settle_decimal(column, value, rounded)
+    filled = f"{number:z.{max(column['scale'], 0)}f}" if "scale" in column else f"{number:zf}"
+    return filled if Decimal(filled) == number else f"{number:f}"
+
+
 def settle_value(column: Column, kind: str | None, value: Any, rounded: bool) -> Any:
     match kind, column.get("type"), value:
         case _, _, None:
@@ -49,6 +64,10 @@ def settle_value(column: Column, kind: str | None, value: Any, rounded: bool) ->
             return float(value)
         case "string", "json" | "jsonb", dict() | list():
             return json.dumps(value, allow_nan=False)
+        case "string", "date" | "local_timestamp" | "timestamp", str() | date():
+            return time_text(column, value, rounded)
+        case "string", "decimal", int() | float() | str() | Decimal():
+            return decimal_text(column, value, rounded)
         case "string", "uuid", str():
             return value.lower()
         case "string", _, str():

@@ -35,4 +35,15 @@ for (const [table, row] of Object.entries(keys)) {
     await tx.update(table, { ...row, amount: "1.005" }, { side: table === "events" ? "rounded" : tx.side });
   });
 }
+
+const texts = { at: fine, amount: 1.495, local: date, day: date, tiny: 1e-7, zero: "-0.01" };
+const { value: side } = await db.transaction({ tables: ["texts"] }, async (tx) => tx.side);
+for (const name of [client, `${client} on the ${side}`]) {
+  await db.transaction({ tables: [], once: { table: "texts", row: { client: name, ...texts } } }, async () => {});
+}
+await db.transaction({ tables: ["texts"] }, async (tx) => {
+  const key = { client, at: new Date(fine) };
+  await tx.update("texts", { ...key, amount: 1.5 }, { side: tx.side });
+  await tx.update("texts", { ...key, amount: 1.495 }, { side: "wrongly rounded" });
+});
 await Promise.all([pool.end(), mongo.close()]);

@@ -36,3 +36,11 @@ with pool, mongo:
         db.transaction([], lambda tx: None, once=(table, row))
         db.transaction([table], lambda tx: tx.update(table, {**row, "amount": "1.01"}, {"side": tx.side}))
     db.transaction(["events"], lambda tx: tx.update("events", keys["events"], {"side": "rounded"}))
+
+    texts = {"at": fine, "amount": 1.495, "local": naive, "day": date(2027, 1, 5), "tiny": Decimal("1e-7"), "zero": "-0.01"}
+    side = db.transaction(["texts"], lambda tx: tx.side).value
+    for client in ["python", f"python on the {side}"]:
+        db.transaction([], lambda tx: None, once=("texts", {"client": client, **texts}))
+    key = {"client": "python", "at": fine.replace(microsecond=623000)}
+    db.transaction(["texts"], lambda tx: tx.update("texts", {**key, "amount": 1.5}, {"side": tx.side}))
+    db.transaction(["texts"], lambda tx: tx.update("texts", {**key, "amount": 1.495}, {"side": "wrongly rounded"}))
