@@ -24,6 +24,11 @@ The look at the target, which spares the rows that are stored already, now also 
 
 A move of the bookmark serves only those who asked before it began, and goes from the highest commit that any of them relies on. So it fails for all if it would have failed for one.
 
+## On 32 machines
+
+The next run at 80,000 writes a second had this and other changes, and a tuned PostgreSQL. Replay made 75,000 to 87,000 changes a second after the landings, and the job reached a cutover. The lag still rose to 17 s beside the copy.
+In its dumps about six lanes at a time were listing notes. Each looked at every landed table once a second, though none gets new notes, so the rest after an empty look now doubles up to 8 s. That was not timed.
+
 ## What it costs
 
 - A commit of notes has up to 2,500 rows, where it had 1,000 beside the spared ones, since how many are spared is not known when the keys are taken.

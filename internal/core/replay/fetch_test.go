@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/side/memside"
 	"github.com/tidemark/tidemark/internal/core/side/memside/memtest"
@@ -44,6 +46,29 @@ func TestReplayGoesOnWhileNotedKeysAreRead(t *testing.T) {
 		}
 		if left, _ := l.count(); left > 0 {
 			t.Errorf("%d notes are left", left)
+		}
+	})
+}
+
+// counted counts the looks for notes.
+type counted struct {
+	*paged
+	looks atomic.Int64
+}
+
+func (c *counted) Notes(ctx context.Context, lane side.Lane, t *record.Table, after string, most int) (side.Notes, error) {
+	c.looks.Add(1)
+	return c.paged.Notes(ctx, lane, t, after, most)
+}
+
+func TestALaneSeldomLooksAtATableWhoseNotesItHasSettled(t *testing.T) {
+	story(t, memside.Options{}, memside.Options{}, func(t *testing.T, p *memtest.Pair) {
+		l := &counted{paged: landPages(p, 1)}
+		p.Standby.As.Arranger = l
+		own(t, p)
+		time.Sleep(time.Minute)
+		if left, _ := l.count(); left > 0 || l.looks.Load() > 15 {
+			t.Errorf("%d notes are left after %d looks", left, l.looks.Load())
 		}
 	})
 }

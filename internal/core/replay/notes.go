@@ -22,6 +22,8 @@ const (
 	heldBatches = 4
 	// notePatience is how long a read may take at first. The table may be locked, and the lane has others to read.
 	notePatience = 5 * time.Second
+	// A landed table gets no new notes, and each look for them holds the lane. So the rest after one that finds none doubles, up to longestNoteRest.
+	longestNoteRest = 8 * time.Second
 )
 
 // rereading is how a lane is getting on with one table's notes.
@@ -30,6 +32,7 @@ type rereading struct {
 	patience time.Duration
 	// restsUntil is set when no note is left, or when a read has failed.
 	restsUntil time.Time
+	rest       time.Duration
 }
 
 // reread has some noted keys read and commits some that have been, and reports whether more may be due at once.
@@ -73,8 +76,9 @@ func (l *lane) fetchNotes(ctx context.Context, stager side.Stager) *fetch {
 		if err != nil {
 			r.failed(t, began, err)
 		} else if len(notes.Pages) == 0 {
-			r.restsUntil = time.Now().Add(idleInterval)
-		} else if free, patience = free-float64(f.add(notes, most))/float64(r.most), r.patience; alone {
+			r.rest = min(max(2*r.rest, idleInterval), longestNoteRest)
+			r.restsUntil = time.Now().Add(r.rest)
+		} else if r.rest, free, patience = 0, free-float64(f.add(notes, most))/float64(r.most), r.patience; alone {
 			break
 		}
 	}
