@@ -21,7 +21,7 @@ There were three runs on a VM of 32 cores, with four shards of one member and de
 | Without the watch's lull | 292, 320, 298 | 54, 62, 52 | 0.53 to 0.55 |
 
 Only spacing shows a gain beyond the noise, of about 90 µs. Placement may save 30, and the lull saves the routers about 10. **Groups and reading back in bulk show none.**
-Checkpoints and the repeated sweep move a step of 5 s by 50 µs, so a smaller gain would be hidden. Those two should be timed over minutes, and removed if they still show none.
+Checkpoints and the repeated sweep move a step of 5 s by 50 µs, so a smaller gain would be hidden. Those two should be timed over minutes, and removed if they still show none. [Both have since shown one](what-a-write-costs-mongodb.md).
 
 | Other changes | With | Without |
 |---|---|---|

@@ -24,10 +24,10 @@ A taken `_id` counts as stored, but only with a majority [`duplicateNeedsMajorit
 
 **The landing** is one `renameCollection` [`replaceInOneStep`], with both UUIDs [`renameNamesItsOwn`, `renameNamesTheReplaced`]. If its answer is lost, a look at the catalog is no proof, since an election could undo it, so a write that names the UUID must reach a majority. Only then do the lanes stop noting [`noteUntilRenamed`], and only after another barrier may they take their notes [`lastNoteBeforeFirstRead`].
 
-**The re-read** is done by the lane between two batches, with the code that reads embedded rows. The lane holds the rows until it has passed the read's high watermark [`holdRereads`].
+**The re-read** runs [beside the lane](reading-notes-beside-the-lane.md), with the code that reads embedded rows. The lane holds the rows until it has passed the read's high watermark [`holdRereads`].
 Meanwhile a partial change is merged into its row [`mergeByColumn`], and any other makes the row needless [`dropReplacedRows`], so a hot key settles in one wait.
 It then writes each row whole or deletes it [`deleteAbsentKeys`], unless another owner has moved the cursor [`compareCursor`]. The same transaction removes the pages, so what is held may be forgotten at any time.
-A row that the target has already, because it was loaded after its change, is not written. A read that fails or takes 2 s is put off, so a locked table does not stop the lane's others.
+A row that the target has already, because it was loaded after its change, is not written. A read that fails or takes 5 s is put off, so a locked table does not stop the lane's others.
 
 ## A row that went back
 
