@@ -12,8 +12,6 @@
 // Where both sides order a table's keys alike, as PostgreSQL and MongoDB do integers and UUIDs, each chunk of rows is
 // compared with all the documents between its bounds. Any other table also needs a pass over the standby's keys.
 //
-// It does not wait for the whole copy into a database: large groups of tables are swept as soon as their own has ended.
-//
 // A side that can sends a hash in place of each long value, so that a wide row crosses the network only in the copy.
 // Both sides still read every byte, and a key in doubt is read again whole. A busy row store may send the sums that it
 // stored with its rows instead, which leaves damage since the copy to the scrub. A full verify always reads the rows.

@@ -20,11 +20,9 @@ const (
 	// task where its node's rows end makes up to placedTasksPerSlot.
 	tasksPerSlot       = 2
 	placedTasksPerSlot = 32
-	// The tables of a copy that its sweep trails should end one after another.
-	trailedTasksPerSlot = 8
-	leastTaskBytes      = 16 << 20
-	smallTableBytes     = 4 << 20
-	wideRowBytes        = 2 << 10
+	leastTaskBytes     = 16 << 20
+	smallTableBytes    = 4 << 20
+	wideRowBytes       = 2 << 10
 	// So many tables are cut at once, and so many extents of each, which lie on different nodes.
 	tablesInFlight, extentsInFlight = 8, 64
 )
@@ -56,9 +54,6 @@ func Tasks(ctx context.Context, now schedule.Situation, job plan.Job, tables []*
 	slices.SortStableFunc(tables, func(s, t *record.Table) int { return cmp.Compare(c.sizes[t.Name].Bytes, c.sizes[s.Name].Bytes) })
 	perSlot := total / int64(max(slots, 1))
 	c.taskBytes, c.placedBytes = max(perSlot/tasksPerSlot, leastTaskBytes), max(perSlot/placedTasksPerSlot, leastTaskBytes)
-	if len(tables) > 1 && now.Trails(job) {
-		c.taskBytes = max(perSlot/trailedTasksPerSlot, leastTaskBytes)
-	}
 
 	tasks := make([][]plan.Task, len(tables))
 	err = fanout.Run(ctx, len(tables), tablesInFlight, func(ctx context.Context, i int) (err error) {

@@ -15,7 +15,9 @@ import (
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
+	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
+	"github.com/tidemark/tidemark/internal/role/control/schema"
 )
 
 // A sharded target makes a small table's collection more slowly than it takes its rows. So the first copy
@@ -82,7 +84,7 @@ func (r *Runner) copyInBatches(ctx context.Context, now schedule.Situation, job 
 }
 
 // finishAhead ends the copy of some tables, so that they are swept while the workers wait for others to be made.
-// Once all are opened it does nothing: the workers then have enough to do.
+// Once all are opened it does nothing: the workers then have enough to do, and replay would read back for the rest of a long copy.
 func (r *Runner) finishAhead(ctx context.Context, now schedule.Situation, job plan.Job, tables []*record.Table, opened *atomic.Bool) error {
 	tables = slices.DeleteFunc(tables, func(t *record.Table) bool { return len(job.LateEdits[t.Name]) > 0 })
 	names := named(tables)
@@ -90,7 +92,16 @@ func (r *Runner) finishAhead(ctx context.Context, now schedule.Situation, job pl
 	if err != nil || opened.Load() || len(tables) == 0 {
 		return err
 	}
-	return r.finishEarly(ctx, now, job, tables)
+	if err := schema.RequireCopyHolds(ctx, now, job); err != nil {
+		return err
+	}
+	if err := moveGatesOf(ctx, now, job, tables, side.GateClosed, side.GateClean); err != nil {
+		return err
+	}
+	if err := r.term.Save(ctx); err != nil {
+		return err
+	}
+	return r.term.Decide(ctx, now, migration.TablesCopied{ID: job.ID, Tables: record.Names(tables)})
 }
 
 // open lets a table's tasks run once it has had the steps that the first tables had. A gate that has moved already stays.

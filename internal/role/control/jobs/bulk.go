@@ -70,11 +70,8 @@ func (r *Runner) copy(ctx context.Context, now schedule.Situation, job plan.Job,
 	if err == nil {
 		err = r.term.NoteWipes(ctx)
 	}
-	if err != nil {
-		return err
-	}
-	load := func(ctx context.Context) error {
-		return r.whileLanding(ctx, now, job, func(ctx context.Context) error {
+	if err == nil {
+		err = r.whileLanding(ctx, now, job, func(ctx context.Context) error {
 			if err := r.copyInBatches(ctx, now, job, later, steps); err != nil {
 				return err
 			}
@@ -82,20 +79,16 @@ func (r *Runner) copy(ctx context.Context, now schedule.Situation, job plan.Job,
 			return r.awaitTasks(ctx, job)
 		})
 	}
-	return r.whileTrailing(ctx, now, job, first, load, func(ctx context.Context, tables []*record.Table) error {
-		return r.endCopy(ctx, now, job, tables, steps)
-	})
-}
-
-// endCopy closes the gates of tables that are loaded, and builds their indexes.
-func (r *Runner) endCopy(ctx context.Context, now schedule.Situation, job plan.Job, tables []*record.Table, steps *duty.Steps) error {
+	if err != nil {
+		return err
+	}
 	steps.Begin(awaitingCatalog)
 	if err := schema.RequireCopyHolds(ctx, now, job); err != nil {
 		return err
 	}
 	if len(job.LateEdits) > 0 {
 		steps.BeginLong(awaitingEdits, r.gateTime())
-		if err := moveGatesOf(ctx, now, job, tables, side.GateClosed); err != nil {
+		if err := r.moveGates(ctx, now, job, side.GateClosed); err != nil {
 			return err
 		}
 		// The indexes are on the new fields, so they come after.
@@ -104,7 +97,7 @@ func (r *Runner) endCopy(ctx context.Context, now schedule.Situation, job plan.J
 		}
 	}
 	steps.BeginLong(awaitingIndexes, r.gateTime())
-	return moveGatesOf(ctx, now, job, tables, side.GateClosed, side.GateClean)
+	return r.moveGates(ctx, now, job, side.GateClosed, side.GateClean)
 }
 
 // sweep compares a job's tables, and ends once its suspects have their verdicts.
@@ -198,6 +191,10 @@ func (r *Runner) awaitTasks(ctx context.Context, job plan.Job) error {
 	}
 	slog.Info("a job's tasks are done", "job", job.ID, "kind", job.Kind)
 	return nil
+}
+
+func (r *Runner) moveGates(ctx context.Context, now schedule.Situation, job plan.Job, steps ...side.GateStep) error {
+	return moveGatesOf(ctx, now, job, r.term.TablesOf(now, job), steps...)
 }
 
 func moveGatesOf(ctx context.Context, now schedule.Situation, job plan.Job, tables []*record.Table, steps ...side.GateStep) error {

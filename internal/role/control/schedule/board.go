@@ -54,8 +54,8 @@ type Board struct {
 	feeds    map[plan.Feed]*feed
 	released map[stream]side.Position
 	front    *plan.Front
-	// queue has the tasks of jobs, but for those that trail a copy, and repeats those of the repeated sweep.
-	queue, trailing, repeats queue
+	// queue has the tasks of jobs, and repeats those of the repeated sweep.
+	queue, repeats queue
 	// suspended has the tasks whose turn has come while their table was in one of the suspensions.
 	suspensions []*[]string
 	suspended   []*task
@@ -101,7 +101,7 @@ func (b *Board) Follow(s Situation) {
 		for _, w := range b.workers {
 			b.release(w)
 		}
-		b.progress.Feeds, b.progress.Tasks, b.queue, b.trailing, b.repeats = nil, nil, queue{}, queue{}, queue{}
+		b.progress.Feeds, b.progress.Tasks, b.queue, b.repeats = nil, nil, queue{}, queue{}
 		b.indexFeeds()
 		return
 	case b.progress.Migration != s.State.Migration:
@@ -124,7 +124,7 @@ func (b *Board) begin() {
 		Migration: b.State.Migration, Epoch: b.State.Epoch,
 		Tasks: map[uint64]*task{}, Tables: map[string]*table{}, Planned: map[uint64]bool{},
 	}
-	b.queue, b.trailing, b.repeats, b.replay, b.size = queue{}, queue{}, queue{}, api.Replay{}, side.Size{}
+	b.queue, b.repeats, b.replay, b.size = queue{}, queue{}, api.Replay{}, side.Size{}
 	b.layOutFeeds()
 }
 

@@ -27,8 +27,6 @@ type task struct {
 	Run   uint64     `json:"run,omitempty"`
 	Tally plan.Tally `json:"tally,omitzero"`
 	Shed  int        `json:"shed,omitempty"`
-	// Trails says that it is of a sweep which began while other tables were being copied.
-	Trails bool `json:"trails,omitempty"`
 
 	owner     *worker
 	shedAsked int
@@ -60,25 +58,21 @@ func (b *Board) Plan(job plan.Job, sizes map[string]side.Size, tasks []plan.Task
 	b.sumSizes()
 	for _, t := range tasks {
 		t.Job = job.ID
-		b.enlist(&task{Task: t, Trails: job.AfterCopy && b.State.Copying()})
+		b.add(t)
 	}
 	b.pruneTasks()
 }
 
-func (b *Board) add(t plan.Task) { b.enlist(&task{Task: t}) }
-
-func (b *Board) enlist(t *task) {
+func (b *Board) add(t plan.Task) {
 	b.progress.LastTask++
 	t.ID = b.progress.LastTask
-	b.progress.Tasks[t.ID] = t
-	b.enqueue(t)
+	b.progress.Tasks[t.ID] = &task{Task: t}
+	b.enqueue(b.progress.Tasks[t.ID])
 }
 
 func (b *Board) queueOf(t *task) *queue {
 	if t.Job == repeated {
 		return &b.repeats
-	} else if t.Trails {
-		return &b.trailing
 	}
 	return &b.queue
 }
@@ -230,10 +224,7 @@ func (b *Board) takeTaskReports(w *worker, reports []api.TaskReport) (faults []F
 // next takes a queued task that is still wanted and has no worker.
 func (b *Board) next() *task {
 	queue := &b.queue
-	if b.trailing.count > 0 && (b.queue.count == 0 || b.trailsTooFew()) {
-		queue = &b.trailing
-	}
-	if !b.resting() && b.repeats.count > 0 && (queue.count == 0 || b.lastClaim%2 == 0) {
+	if !b.resting() && b.repeats.count > 0 && (b.queue.count == 0 || b.lastClaim%2 == 0) {
 		queue = &b.repeats
 	}
 	if queue.count == 0 {
@@ -267,22 +258,18 @@ func (b *Board) scans() (running map[int]int, most int) {
 // taken counts the worker's tasks in tiny ones.
 func (w *worker) taken() (tiny int) {
 	for _, t := range w.tasks {
-		tiny += t.weight()
+		switch {
+		case t.waiting:
+			tiny++
+		case !t.Small:
+			tiny += tinyPerSlot
+		case t.Bytes > tinyBytes:
+			tiny += tinyPerSlot / smallPerSlot
+		default:
+			tiny++
+		}
 	}
 	return tiny
-}
-
-// weight is how many tiny tasks one counts for.
-func (t *task) weight() int {
-	switch {
-	case t.waiting:
-		return 1
-	case !t.Small:
-		return tinyPerSlot
-	case t.Bytes > tinyBytes:
-		return tinyPerSlot / smallPerSlot
-	}
-	return 1
 }
 
 // room is how many more tiny tasks the worker can take.
@@ -317,7 +304,7 @@ func (b *Board) taskOrders(w *worker) []api.TaskOrder {
 
 // splitStragglers asks the oldest tasks to shed half their range, one for each idle slot.
 func (b *Board) splitStragglers() {
-	if b.queue.count+b.trailing.count > 0 {
+	if b.queue.count > 0 {
 		return
 	}
 	idle := 0
