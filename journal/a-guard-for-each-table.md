@@ -24,6 +24,18 @@ Four databases ran side by side for 30 s, at 8,700 statements a second each. The
 The condition is false on a live side whose run is confirmed and whose client is noted, and for replay on a closed one. The guard itself is unchanged, so a trigger from an earlier release works as before.
 A condition cannot tell a `TRUNCATE`, which must be noted on a partition. So a partition's own trigger has none. A statement that names the parent does not fire it.
 
+Three more runs had the old and the chosen guard beside a control. The figures are those of each run's second 15 s, on a host that others loaded too.
+
+| | None | Old | Chosen |
+|---|---|---|---|
+| Batch sessions' cores | 0.32, 0.29, 0.34 | 0.51, 0.38, 1.11 | 0.38, 0.34, 0.41 |
+| A batch's p99, ms | 75, 44, 103 | 198, 50, 681 | 91, 47, 105 |
+| A single update's p99, ms | 8.4, 1.8, 17.8 | 8.9, 3.3, 23.7 | 8.8, 3.3, 18.2 |
+| A single read's p99, ms | 5.8, 1.1, 12.1 | 6.0, 1.1, 12.8 | 6.0, 1.3, 12.5 |
+
+So on the quiet host of the second run the guards alone miss the 10% for single updates. At 80,000 writes a second on 32 machines, `PlanCacheRelCallback` fell from 24% of the primary to 1%.
+A control of 150 s there showed that most of the rest is the load's own ageing.
+
 ## What is left
 
 One session sent single statements to tables with different parts of the guard, in random order. A prepared update in a transaction of its own took 66 µs with none.

@@ -24,5 +24,9 @@ The old filling was slow enough to give the sessions time, which they need becau
 
 ## What is left
 
-The pause has not been timed with this, so we do not know how much of the 1.5 s goes. The second function runs for each table whose grants change, and that stays.
+Closing 900 tables beside a standby and 40 sessions with 900 statements each took 404 and 346 ms before, and 423 ms with this alone. With [the shared guard](a-guard-for-each-table.md) too it took 351, 281 and 304 ms.
+So **this change alone shows in the sessions' CPU, and not in the pause** of a server with idle cores. In the one run that timed it, the waking took 148 ms against 190. Three more runs waited their 5 s for a standby that was still catching up, and are left out.
+
+About 140 ms of the close change the grants, and as much wakes the sessions. To close while replay drains would hide up to 250 ms, but a drain that fails would then have refused reads too. That is not built.
+The second function runs for each table whose grants change, and that stays.
 [Gates](grants-change-before-the-pause.md) would avoid it, but are used only from 20,000 grants on.
