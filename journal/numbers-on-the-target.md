@@ -54,6 +54,18 @@ To give numbers anyway and tell them later was considered, and is wrong if that 
 
 So that this stops no table that stays, more sequences count as shared: one that such a table's trigger names, and, while any table but a schema tool's stays, one that no migrated table owns or has as its default.
 
+**Closing stopped production.** An application that went on calling `nextval` itself lost its numbers at `finish`. So did a table that stayed and drew through a function or a domain. The catalog shows the second kind, and is now followed through functions. It cannot show the first.
+
+| For a sequence that has moved since the cutover | Outcome |
+|---|---|
+| Refuse `finish` | A draw whose answer was lost looks the same, and nothing says "keep it" |
+| Give it a counter and leave it open | Numbers are given twice once the application turns to a gateway |
+| **If no gateway has drawn from it, it stays with PostgreSQL** | Built. The control nodes tell a gateway's draws from others after a restore. A crash moves a sequence by up to 32, which its `log_cnt` of 0 gives away |
+
+One that lies idle from the cutover until `finish`, and that only the application's own SQL would use, is still closed.
+
+The search for sharers first ran in every draw, and a live source is asked for each number by itself. With 700 staying tables that each had a trigger, a draw took 15 to 41 ms with no search, 42 to 77 ms with the triggers' own text, and 99 to 139 ms through functions. A live source now leaves it out: 8 to 24 ms (three draws each, on a busy machine).
+
 **What is left.** A plain driver's `$inc` after `finish` passes nothing of Tidemark's, so it is restored with the rows, as `nextval` is. Nor is anything left to tell if the control nodes' disks go back along with MongoDB.
 A source that is out of reach at `finish` is closed once it comes back. A sequence whose owner's rights Tidemark lacks cannot be closed, and is handed over only if no table stays.
 

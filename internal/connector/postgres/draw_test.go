@@ -109,6 +109,13 @@ func TestTableThatStaysSharesWhatItsFunctionsAndDomainsDraw(t *testing.T) {
 	}
 	const want = "map[orders_a_seq:by_trigger orders_b_seq:by_default orders_c_seq:by_domain orders_d_seq: orders_id_seq:]"
 	f.require(fmt.Sprint(shared) == want, "the sequences are shared as %v", shared)
+	for _, sharer := range []string{"", "by_default"} {
+		drawn, err := f.side.Draw(t.Context(), "orders_b_seq", 1, nil)
+		f.require(err == nil && drawn.SharedWith == sharer, "a draw names %q, want %q: %v", drawn.SharedWith, sharer, err)
+		if sharer == "" {
+			f.cutOver()
+		}
+	}
 }
 
 func TestNumbersThatACrashSkipsDoNotCountAsDrawn(t *testing.T) {

@@ -25,7 +25,7 @@ import (
 const routineWords = `regexp_split_to_array(
 	(SELECT body || ' ' || lower(body) FROM coalesce(pg_get_function_sqlbody(p.oid), p.prosrc) AS body), '[^\w$]+')`
 
-// usableSequences takes the migration's tables, a sequence's name, which is empty for all, the schema tools' tables and the migration.
+// usableSequences takes the migration's tables, a sequence's name, which is empty for all, the schema tools' tables, the migration, and whether to look for sharers.
 // It leaves out those that only other tables use, or that another migration has closed. A table that an earlier migration has moved shares none.
 // A table that stays shares one that its defaults or triggers name, also through domains and functions.
 // Any table that stays may draw by a plain nextval from a sequence that no migrated table is tied to, or that cannot be closed.
@@ -49,12 +49,12 @@ const usableSequences = `
 	), triggered AS MATERIALIZED (
 		SELECT name, ` + routineWords + ` AS words FROM called JOIN pg_catalog.pg_proc p ON p.oid = routine
 	)
-	SELECT seqrelid, seqrelid::regclass::text, own.name, seqincrement, last, seqcycle, closed[2]::int8, closable, coalesce(
+	SELECT seqrelid, seqrelid::regclass::text, own.name, seqincrement, last, seqcycle, closed[2]::int8, closable, CASE WHEN NOT $6 THEN '' ELSE coalesce(
 		(SELECT min(name) FROM staying WHERE oid = ANY (users)),
 		(SELECT min(name) FROM triggered WHERE s.relname = ANY (words)),
 		CASE WHEN NOT (closable AND tied) THEN (
 			SELECT min(name) || ', for all that can be told' FROM staying t WHERE lower(t.relname) <> ALL ($4::text[])
-			AND NOT EXISTS (SELECT FROM pg_catalog.pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, t.oid, 'e'))) END, '')
+			AND NOT EXISTS (SELECT FROM pg_catalog.pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, t.oid, 'e'))) END, '') END
 	FROM pg_catalog.pg_sequence JOIN pg_catalog.pg_class s ON s.oid = seqrelid, LATERAL (
 		SELECT regexp_replace(seqrelid::regclass::text, '^public[.]', '') AS name, CASE WHEN seqincrement < 0 THEN seqmin ELSE seqmax END AS last,
 		       regexp_match(obj_description(seqrelid, 'pg_class'), '` + state.ClosedSequence + `') AS closed,
@@ -121,9 +121,9 @@ type sequence struct {
 }
 
 // sequences returns the usable one of a name, or all, as they stand.
-func (s *Reader) sequences(ctx context.Context, name string) ([]sequence, error) {
+func (s *Reader) sequences(ctx context.Context, name string, sharers bool) ([]sequence, error) {
 	schemas, tables := catalog.SplitNames(record.Names(record.Apart(s.Config.Tables)))
-	rows, _ := s.Pools.Control.Query(ctx, usableSequences, schemas, tables, name, spec.ToolTableNames(), s.Config.Migration)
+	rows, _ := s.Pools.Control.Query(ctx, usableSequences, schemas, tables, name, spec.ToolTableNames(), s.Config.Migration, sharers)
 	found, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (q sequence, err error) {
 		err = row.Scan(&q.oid, &q.sql, &q.Sequence, &q.Step, &q.End, &q.Cycles, &q.closedAt, &q.closable, &q.SharedWith)
 		return q, err
@@ -161,7 +161,7 @@ func (s *Reader) sequences(ctx context.Context, name string) ([]sequence, error)
 
 // LastNumbers implements side.Drawer.
 func (s *Reader) LastNumbers(ctx context.Context) ([]side.Counter, error) {
-	found, err := s.sequences(ctx, "")
+	found, err := s.sequences(ctx, "", true)
 	if err != nil || len(found) == 0 {
 		return nil, state.Translate(err)
 	}
@@ -189,7 +189,7 @@ func (s *Reader) CloseSequences(ctx context.Context, counters []side.Counter) er
 	for _, c := range counters {
 		lasts[c.Sequence] = &c.Last
 	}
-	found, err := s.sequences(ctx, "")
+	found, err := s.sequences(ctx, "", false)
 	found = slices.DeleteFunc(found, func(q sequence) bool { return q.closedAt != nil || !q.closable || lasts[q.Sequence] == nil })
 	for some := range slices.Chunk(found, closedAtOnce) {
 		var statements strings.Builder
@@ -208,11 +208,18 @@ func (s *Reader) CloseSequences(ctx context.Context, counters []side.Counter) er
 
 // Draw implements side.Drawer.
 func (s *Reader) Draw(ctx context.Context, name string, count int64, after *int64) (side.Counter, error) {
-	found, err := s.sequences(ctx, name)
+	// A live side is asked for each number by itself. Only a counter needs the sharers, whose search reads the functions of all the tables that stay.
+	var sharers bool
+	if s.Config.Migration != "" {
+		if err := s.Pools.Control.QueryRow(ctx, "SELECT EXISTS (SELECT FROM _tidemark.migration WHERE step > $1)", int(side.Live)).Scan(&sharers); err != nil {
+			return side.Counter{}, state.Translate(err)
+		}
+	}
+	found, err := s.sequences(ctx, name, sharers)
 	if len(found) == 1 && err == nil && s.Config.Migration != "" {
 		var passed bool
 		if passed, err = s.AdvanceAll(ctx, passGoal, found[0].oid, after, int(side.Standby)); passed {
-			found, err = s.sequences(ctx, name)
+			found, err = s.sequences(ctx, name, sharers)
 		}
 	}
 	if err != nil || len(found) != 1 {
