@@ -19,7 +19,8 @@ PostgreSQL's scan also gives each row's `xmin`. Each chunk gets a *horizon*: the
 A worker remembers the horizons of its chunks. A row whose writer is below the horizon of 5 s ago has not changed since, so it is what a chunk of that time would have had, and is held to that chunk's watermark.
 The few fresh rows go in a load of their own, under their own watermark. They [keep only their own room](a-slow-shard-holds-only-its-own-rows.md) in the window.
 
-- **Replay still comes first.** Beyond 5 s of lag the old rows wait too. And a task can be only eight windows ahead of its fresh rows.
+- **Replay still comes first.** Once a hold has lasted 5 s, every row is held as before. And a task can be only eight windows ahead of its fresh rows.
+  At first the old rows still went 5 s ahead then, which under a lag of 20 s nearly doubled the copy's pace. On the cluster at 80,000 writes a second replay was 10 to 22 s behind, and should have had that room.
 - **The notes** keep their bound, and a shorter copy makes fewer.
 - A horizon is dropped if the log or the transactions' numbers have gone back, or a later copy has begun.
 - A family has no single writer, and a table that is all key is read from its index. Those are held as before, and so are the built-in source's rows.
@@ -34,9 +35,9 @@ The real walk and copier, on a simulated clock, with a window of three chunks an
 | 1 s | 220 | 61 |
 | 2 s | 420 | 63 |
 | 4 s | 820 | 106 |
-| 20 s | 4,020 | 2,255 |
+| 20 s | 4,020 | 4,020 |
 
 **On one machine it gains nothing.** `realdb --shards 4 --scale 0.25 --tables 60 --writes 20000 peak-large`, on 32 quiet cores, in turn, with every value equal, copied in 31.3, 23.3 and 23.5 s before, and in 24.3, 24.7 and 24.7 s with every chunk parted.
-The lag stayed under 2 s there, and no look named replay as the limit. The second load seems to cost 5%, so a chunk is now parted only for 10 s after a hold has lasted 0.75 s. That rule was not timed on real servers.
+The lag stayed under 2 s there, and no look named replay as the limit. The second load seems to cost 5%, so a chunk is now parted only for 10 s after a hold has lasted 0.75 s. That rule was not timed on real servers, and **no run on real servers has yet shown this change's gain by itself**.
 
 **Tests.** `TestOldRowsWaitOnlyForAReplayThatIsFarBehind`, `TestOnlyWritersThatHadEndedAreBelowAChunksHorizon`, `TestAHorizonOfAnotherHistoryIsNotUsed`. The simulation's source gives writers too.

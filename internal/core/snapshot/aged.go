@@ -33,24 +33,23 @@ type horizon struct {
 type horizons struct {
 	mu     sync.Mutex
 	latest []horizon
-	// lagged is when a long hold last ended.
-	lagged atomic.Pointer[time.Time]
+	// lagged is when a hold of longHold last ended, and fellBehind when one of allowedLag did.
+	lagged, fellBehind atomic.Pointer[time.Time]
 }
 
 // timed runs a hold.
 func (h *horizons) timed(hold func() error) error {
 	began := time.Now()
 	err := hold()
-	if time.Since(began) >= longHold {
+	if took := time.Since(began); took >= allowedLag {
+		h.fellBehind.Store(new(time.Now()))
+	} else if took >= longHold {
 		h.lagged.Store(new(time.Now()))
 	}
 	return err
 }
 
-func (h *horizons) lagging() bool {
-	lagged := h.lagged.Load()
-	return lagged != nil && time.Since(*lagged) < partingTime
-}
+func lately(moment *time.Time) bool { return moment != nil && time.Since(*moment) < partingTime }
 
 // before remembers a chunk's horizon, and returns one from about allowedLag earlier, or else the earliest that it knows.
 func (h *horizons) before(now horizon) horizon {
@@ -78,9 +77,11 @@ func (h *horizons) byAge(chunk side.Chunk, high side.Positions, generation uint6
 	past := h.before(horizon{chunk.Ended, high, time.Now(), generation})
 	recent := func(writer uint64) bool { return writer >= past.ended }
 	switch {
+	case lately(h.fellBehind.Load()):
+		return chunk.Entries, high, nil
 	case !slices.ContainsFunc(chunk.Writers, recent):
 		return chunk.Entries, past.high, nil
-	case !h.lagging() || chunk.Last || past.high.Reach(high): // two loads would end no sooner than one
+	case !lately(h.lagged.Load()) || chunk.Last || past.high.Reach(high): // two loads would end no sooner than one
 		return chunk.Entries, high, nil
 	}
 	old = make([]side.Entry, 0, len(chunk.Entries))

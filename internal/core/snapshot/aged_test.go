@@ -94,7 +94,7 @@ func TestOldRowsWaitOnlyForAReplayThatIsFarBehind(t *testing.T) {
 	for _, c := range []struct {
 		lag         time.Duration
 		least, most int
-	}{{100 * time.Millisecond, 60, 65}, {time.Second, 60, 65}, {2 * time.Second, 60, 70}, {4 * time.Second, 60, 130}, {20 * time.Second, 1000, 4000}} {
+	}{{100 * time.Millisecond, 60, 65}, {time.Second, 60, 65}, {2 * time.Second, 60, 70}, {4 * time.Second, 60, 130}, {20 * time.Second, 3900, 4100}} {
 		seconds := copyUnderLag(t, true, c.lag)
 		t.Logf("a lag of %v: %d s, and %d s with every row held", c.lag, seconds, copyUnderLag(t, false, c.lag))
 		if seconds < c.least || seconds > c.most {
