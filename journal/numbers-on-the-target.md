@@ -64,6 +64,8 @@ So that this stops no table that stays, more sequences count as shared: one that
 
 One that lies idle from the cutover until `finish`, and that only the application's own SQL would use, is still closed.
 
+The closing first waited for each sequence's lock. One open transaction then held up the whole hand-over, and no gateway had a number of any sequence meanwhile. A sequence that is held is now set without its lock, after its comment has been committed. A draw of PostgreSQL's own in the microseconds between the read and the `setval` would go unseen.
+
 The search for sharers first ran in every draw, and a live source is asked for each number by itself. With 700 staying tables that each had a trigger, a draw took 15 to 41 ms with no search, 42 to 77 ms with the triggers' own text, and 99 to 139 ms through functions. A live source now leaves it out: 8 to 24 ms (three draws each, on a busy machine).
 
 **What is left.** A plain driver's `$inc` after `finish` passes nothing of Tidemark's, so it is restored with the rows, as `nextval` is. Nor is anything left to tell if the control nodes' disks go back along with MongoDB.

@@ -134,3 +134,14 @@ func TestNumbersThatACrashSkipsDoNotCountAsDrawn(t *testing.T) {
 	f.session(pgtest.App).do("SELECT nextval('orders_id_seq')")
 	want(34, 34)
 }
+
+func TestSequenceThatAnOpenTransactionHoldsIsClosedAtOnce(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, sharedDatabase(t), "CREATE TABLE held (id serial PRIMARY KEY); CREATE TABLE later (id serial PRIMARY KEY)")
+	f.cutOver()
+	f.session(pgtest.App).do("BEGIN; SELECT nextval('held_id_seq'), nextval('held_id_seq')")
+	f.ok(f.side.CloseSequences(t.Context(), []side.Counter{{Sequence: "held_id_seq"}, {Sequence: "later_id_seq"}}))
+	f.want("SELECT count(*) FROM pg_sequences WHERE last_value = max_value", "2")
+	f.admin("SELECT _tidemark.reopen_sequences(id) FROM _tidemark.migration")
+	f.want("SELECT (nextval('held_id_seq'), nextval('later_id_seq'))", "(3,1)")
+}

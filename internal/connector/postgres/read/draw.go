@@ -72,22 +72,31 @@ const usableSequences = `
 	  AND has_sequence_privilege(seqrelid, 'SELECT') AND has_sequence_privilege(seqrelid, 'USAGE, UPDATE') AND (tied OR owners = '{}')
 	  AND CASE WHEN closed[1] <> $5 THEN pg_sequence_last_value(seqrelid) IS DISTINCT FROM last ELSE true END`
 
-// closeSequence takes a sequence's OID, the migration, and a number that counts as given. The ALTER waits for those who have drawn, and empties their caches.
+// closeSequence takes a sequence's OID, whether to close it or only to note where it stands, the migration, and a number that counts as given.
 // The sequence is left at its end, which stops a superuser too and outlasts any GRANT. Its comment keeps where it stood.
+// The ALTER keeps others from drawing, and empties their caches. It does not wait for an open transaction, such as a dump's, since the gateways
+// have no numbers meanwhile. Without it no rollback undoes the setval, so a comment must have been committed before.
 const closeSequence = `DO $$
 	DECLARE
 		s pg_sequence := (SELECT p FROM pg_sequence p WHERE seqrelid = %d);
+		closing boolean := %t;
 		own text := nullif(regexp_replace(obj_description(s.seqrelid, 'pg_class'), '` + state.ClosedSequence + `', ''), '');
 		way numeric := sign(s.seqincrement::numeric);
 		last numeric;
 	BEGIN
+		IF closing THEN
+			BEGIN
+				SET LOCAL lock_timeout = '1ms';
+				EXECUTE format('ALTER SEQUENCE %%s CACHE %%s', s.seqrelid::regclass, s.seqcache);
+			EXCEPTION WHEN lock_not_available THEN
+			END;
+		END IF;
 		SET LOCAL lock_timeout = '200ms';
-		EXECUTE format('ALTER SEQUENCE %%s CACHE %%s', s.seqrelid::regclass, s.seqcache);
 		EXECUTE format('SELECT last_value::numeric - CASE WHEN is_called THEN 0 ELSE $1 END FROM %%s', s.seqrelid::regclass) INTO last USING s.seqincrement;
 		IF own IS NOT DISTINCT FROM obj_description(s.seqrelid, 'pg_class') OR last <> (CASE WHEN way < 0 THEN s.seqmin ELSE s.seqmax END) THEN
+			PERFORM setval(s.seqrelid, CASE WHEN way < 0 THEN s.seqmin ELSE s.seqmax END) WHERE closing;
 			EXECUTE format('COMMENT ON SEQUENCE %%s IS %%L', s.seqrelid::regclass,
 				concat_ws(E'\n', own, format('Tidemark''s migration %s closed this at %%s.', way * greatest(way * last, way * %d))));
-			PERFORM setval(s.seqrelid, CASE WHEN way < 0 THEN s.seqmin ELSE s.seqmax END);
 		END IF;
 	END $$;`
 
@@ -192,12 +201,14 @@ func (s *Reader) CloseSequences(ctx context.Context, counters []side.Counter) er
 	found, err := s.sequences(ctx, "", false)
 	found = slices.DeleteFunc(found, func(q sequence) bool { return q.closedAt != nil || !q.closable || lasts[q.Sequence] == nil })
 	for some := range slices.Chunk(found, closedAtOnce) {
-		var statements strings.Builder
-		for _, q := range some {
-			fmt.Fprintf(&statements, closeSequence, q.oid, s.Config.Migration, *lasts[q.Sequence])
-		}
-		if err == nil {
-			_, err = s.Pools.Control.Exec(ctx, statements.String())
+		for _, closing := range []bool{false, true} {
+			var statements strings.Builder
+			for _, q := range some {
+				fmt.Fprintf(&statements, closeSequence, q.oid, closing, s.Config.Migration, *lasts[q.Sequence])
+			}
+			if err == nil {
+				_, err = s.Pools.Control.Exec(ctx, statements.String())
+			}
 		}
 	}
 	if err != nil {
