@@ -36,6 +36,14 @@ type block struct {
 	counter           side.Counter // as the latest take left it
 	size, given       int64
 	taken, refillFrom time.Time
+	// unheard were taken while the witness was away. To take others for each new try would use the sequence up.
+	unheard *taken
+}
+
+// taken is some numbers, and their counter as it then stood.
+type taken struct {
+	runs    []side.Run
+	counter side.Counter
 }
 
 // Next returns count numbers of a sequence.
@@ -51,7 +59,7 @@ func (d *Dispenser) Next(ctx context.Context, sequence string, count int64) ([]i
 		}
 		if _, err := d.fill(ctx, sequence, b, func() int64 { return b.nextSize(count) }); err != nil {
 			b.mu.Lock()
-			if b.taken.IsZero() {
+			if b.taken.IsZero() && b.unheard == nil {
 				d.blocks.CompareAndDelete(sequence, b)
 			}
 			b.mu.Unlock()
@@ -102,17 +110,20 @@ func (d *Dispenser) fill(ctx context.Context, sequence string, b *block, lacking
 	}
 	defer b.taking.Release()
 	b.mu.Lock()
-	count := lacking()
+	count, unheard := lacking(), b.unheard
 	b.mu.Unlock()
 	if count <= 0 {
 		return false, nil
 	}
-	runs, c, err := d.take(ctx, sequence, count)
-	if err != nil {
-		return false, err
-	}
+	runs, c, err := d.takeAgain(ctx, sequence, count, unheard)
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if b.unheard = nil; err != nil {
+		if runs != nil {
+			b.unheard = &taken{runs, c}
+		}
+		return false, err
+	}
 	if c.Step != b.counter.Step {
 		b.runs = nil
 	}
@@ -125,6 +136,18 @@ func (d *Dispenser) fill(ctx context.Context, sequence string, b *block, lacking
 	}
 	b.counter, b.taken = c, time.Now()
 	return true, nil
+}
+
+// takeAgain is take, but first offers the witness the numbers that it has not heard of, if there are any.
+func (d *Dispenser) takeAgain(ctx context.Context, sequence string, count int64, unheard *taken) ([]side.Run, side.Counter, error) {
+	if unheard != nil {
+		if fresh, err := d.unheardOf(ctx, unheard.runs, unheard.counter); err != nil {
+			return unheard.runs, unheard.counter, err
+		} else if fresh != nil {
+			return fresh, unheard.counter, nil
+		}
+	}
+	return d.take(ctx, sequence, count)
 }
 
 // refill reserves until a block has the spare numbers that it should.

@@ -129,6 +129,7 @@ func (k Keeper) swap(ctx context.Context, was, now side.Counter) (bool, error) {
 }
 
 // take returns at least one number and at most count, and the counter as it then stands.
+// If only the witness fails, it returns them with the error, and they may not be given yet.
 func (k Keeper) take(ctx context.Context, sequence string, count int64) ([]side.Run, side.Counter, error) {
 	for {
 		was, err := k.load(ctx, sequence)
@@ -151,8 +152,11 @@ func (k Keeper) take(ctx context.Context, sequence string, count int64) ([]side.
 			swapped = runs != nil
 		}
 		if err == nil && swapped && (k.own(now) || !now.Cycles) {
-			runs, err = k.unheardOf(ctx, runs, now)
-			swapped = runs != nil
+			fresh, err := k.unheardOf(ctx, runs, now)
+			if err != nil {
+				return runs, now, err
+			}
+			runs, swapped = fresh, fresh != nil
 		}
 		if err != nil {
 			return nil, was, err

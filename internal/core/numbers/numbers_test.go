@@ -369,3 +369,38 @@ func TestASequenceEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutageOfTheWitnessUsesUpNoNumbers(t *testing.T) {
+	for _, finished := range []bool{false, true} {
+		s := newSides(0, 1, math.MaxInt32)
+		if finished {
+			must(t, s.keeper(1).HandOver(t.Context()))
+		}
+		d := dispenser(t, s.keeper(1))
+		s.witnessDown = true
+		for range 100 {
+			if drawn, err := d.Next(t.Context(), "s", 10); !errors.Is(err, errDown) {
+				t.Fatalf("got %v, %v", drawn, err)
+			}
+		}
+		s.witnessDown = false
+		if drawn, err := d.Next(t.Context(), "s", 10); err != nil || drawn[0] != 1 {
+			t.Errorf("finished %t: after the outage came %v, %v", finished, drawn, err)
+		}
+	}
+}
+
+func TestNumbersThatWaitedForTheWitnessAreDroppedIfARestoreGaveThemToAnother(t *testing.T) {
+	s := newSides(0, 1, math.MaxInt32)
+	must(t, s.keeper(1).HandOver(t.Context()))
+	d, backup := dispenser(t, s.alone(0)), s.stored
+	s.witnessDown = true
+	if drawn, err := d.Next(t.Context(), "s", 1); !errors.Is(err, errDown) {
+		t.Fatalf("got %v, %v", drawn, err)
+	}
+	s.witnessDown, s.stored = false, backup
+	given := next(t, s.alone(0), 1)[0]
+	if drawn, err := d.Next(t.Context(), "s", 1); err != nil || drawn[0] <= given {
+		t.Errorf("%d was followed by %v, %v", given, drawn, err)
+	}
+}
