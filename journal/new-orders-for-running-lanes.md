@@ -23,3 +23,6 @@ The feeds still start again in three cases.
 The sweep at the end of a copy is queued in the same way, so every run of the simulation takes this path. The lag has not been timed with this.
 
 **Tests.** `TestIdleLanesStampNewOrdersAtOnceAndGoOn`, `TestTablesThatAreCopiedAheadAreSweptOnceAndSettled`, `TestReplayGoesOnFromTheCopyIntoTheSweepWithoutOpeningItsLogAgain`.
+
+**A worker that joins.** On 32 machines at the peak, a killed worker came back and was given replay, to even out the feeds. That began again at its slowest lane, and the lag went from 21 s to 40.
+Where moving either would do, the watch now moves: `TestAWorkerThatJoinsTakesTheWatchAndLeavesReplayRunning`.

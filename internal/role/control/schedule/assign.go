@@ -25,7 +25,7 @@ func (b *Board) assignFeeds() {
 	if len(ready) == 0 || b.State.Switch != nil {
 		return
 	}
-	for _, watch := range []bool{false, true} {
+	for _, watch := range []bool{true, false} { // Where either would do, a watch moves. Replay would begin again at its slowest lane.
 		least := leastBusy(ready, watch)
 		for _, f := range b.progress.Feeds {
 			gap := f.owner.feedsOf(watch) - least.feedsOf(watch)

@@ -132,3 +132,15 @@ func TestIdleWorkersDoNotAllFallOnTheLastNode(t *testing.T) {
 		}
 	})
 }
+
+func TestAWorkerThatJoinsTakesTheWatchAndLeavesReplayRunning(t *testing.T) {
+	story(t, func(t *testing.T, b board) {
+		b.task("a")
+		b.Tick()
+		b.Heartbeat(api.Report{Worker: "b", Migration: "m"})
+		b.Tick()
+		if orders, _ := b.Heartbeat(api.Report{Worker: "b", Migration: "m"}); len(orders.Feeds) != 1 || !orders.Feeds[0].Feed.Watch {
+			t.Errorf("it is given %v", orders.Feeds)
+		}
+	})
+}
