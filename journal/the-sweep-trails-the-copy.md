@@ -53,3 +53,24 @@ It now has a layout of its own for them.
 The board could release the parts of a sweep's own range that no copy task still has, which would still catch a skipped range. But a range that is proven while its gate is open can yet be written
 by a late load and by the removal of markers, and neither is read back. The proof would then trust the discard rule, which is one of the things that it is there to check. The lanes would also have to read back
 every change during the copy, when they are slowest. It would pay where one table is far larger than the source's memory and its keys are random, since the sweep would find its pages cached. That was not measured.
+
+## A second try, measured and taken out too
+
+Staged loads leave the source idle, and lanes now take up a sweep without starting again. So we expected the overlap to save most of the sweep, which was a third of the time to ready. Commit 8fb445ee has this build.
+
+It has no third state. Loaded tables leave the copy in groups of an eighth of the bytes, as small tables do, and get their indexes and their sweep beside the other loads.
+Their sweeps get three slots in eight, since one queue would have put them behind every task of the copy. The copy is cut four times as finely, so that its tables end one after another.
+
+`realdb --shards 4 --tables 20 --scale 0.2 --writes 20000 peak-large` has 2.9 M rows, and no secondary index. The builds took turns on 32 cores, and every value was equal.
+
+| Seconds | In turn | Trailing |
+|---|---|---|
+| To the end of the copy | 22.0, 18.0, 22.3 | 26.8, 28.1, 23.7 |
+| From there until ready | 8.2, 8.0, 8.2 | 2.9, 2.5, 3.2 |
+| **In all** | **30.2, 26.0, 30.6** | **29.7, 30.6, 26.9** |
+| That the cores waited for the host's | 1, 2, 17 | 6, 51, 6 |
+
+The sweep did move into the copy, and the copy grew by as much. The target is the copy's limit, and the sweep reads the target too.
+On eight shards under 80,000 writes a second, it read 170 MB/s while replay was 15 s behind and the copy waited for replay. That run lost a primary and a worker, so its time cannot be compared.
+
+It may yet pay where index builds are long, or the source is beyond its memory. Neither was measured. It would first have to yield to replay's lag.

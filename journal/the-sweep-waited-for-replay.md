@@ -27,3 +27,5 @@ The chunk kept its place in the walk's window during that wait. So each of 16 sl
 
 That is little, because the typical lag was only 0.13 s, and because this PostgreSQL had no standby. Scans then give way to production: a statement reads 48 KiB and rests for 1 ms.
 The sweep and the audit came to about 56,000 statements on 16 connections, which explains their 10 s.
+
+The form that was kept has not been timed by itself. The 62 s above are a calculation, and no pair of runs with a long lag has tested it.
