@@ -18,6 +18,20 @@
 // transaction and a command for each table. That adds lag, so the gap shrinks while something waits for replay, and
 // there is none in a switch.
 //
+// Lanes get a part of the log only once the live side's bookmark has passed it, so that a restore of that side is
+// noticed. One move of the bookmark serves all the parts that wait.
+//
+// # Orders
+//
+// A feed takes up a state that only settles tables, as at the start of a sweep, while its lanes run: see Orders. Other
+// changes of plan have it begin again from the stored cursors.
+//
+// # Noted keys
+//
+// While a table is staged, a lane only notes the keys that change. Once the table has landed, a fetch reads those keys
+// again beside the lane, which goes on with the log. The lane holds the rows until it has passed what the read may have
+// seen, and merges in the changes that came meanwhile.
+//
 // # Rows that are refused
 //
 // A row that the receiver cannot hold is put on record before the cursor passes it. It blocks any switch by its key,

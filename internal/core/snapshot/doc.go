@@ -3,7 +3,9 @@
 //
 // A Walk scans its range in one goroutine and handles several chunks at once,
 // which hides the wait for the high watermark. Its progress moves only past
-// chunks that are done along with all before them.
+// chunks that are done along with all before them. A Divider splits a chunk into
+// shares, each of which gives its room back as it ends. So a slow shard holds only
+// its own rows, and a sweep's suspects only their keys.
 //
 // # The copy
 //
@@ -13,7 +15,8 @@
 //  1. Every lane takes up the copy's generation. The tables are wiped, and their gates, which admit loads, are opened.
 //  2. The source waits until all that it has logged is visible. That is the low watermark of every chunk.
 //  3. Workers read chunks, and hold each shard's part until replay has passed the chunk's high watermark there.
-//     Where the source tells who wrote each row, the old rows wait only for that of a chunk read some seconds earlier.
+//     Where the source tells who wrote each row, the old rows wait only for that of a chunk read some seconds earlier,
+//     unless replay is further behind than that. An open range ends at the last key that it has, since replay brings the rest.
 //  4. The shard loads a row only if replay has not written its key. While the gate is open, a replayed delete leaves a
 //     marker, and an update that lacks some columns leaves a stub that the load completes.
 //  5. The gates close, the markers go, and the indexes are built.

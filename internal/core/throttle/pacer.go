@@ -1,8 +1,3 @@
-// Package throttle sets the pace of the copy and the sweep.
-//
-// Bulk work spares production mostly by where it runs: see packages reader and yield. For the harm that is left, a
-// Controller gives it a share of the live side's time, and a Schedule the pace below which it never goes.
-// Neither has I/O or a clock. Pacers, which are safe for concurrent use, spend the budget in short, even pieces.
 package throttle
 
 import (

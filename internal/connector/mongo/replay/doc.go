@@ -1,12 +1,16 @@
 // Package replay makes a migration's writes to MongoDB: replay's batches, the copy's loads and wipes, and the claims
 // that keep a rule across shards. Each is a transaction under a guard.
 //
+// A batch is first sent in the cheapest way, with new rows as inserts and, on a sharded cluster, updates in groups. If
+// MongoDB refuses one of those, the batch is sent again as upserts.
+//
 // # Staged tables
 //
 // A large table's rows go by plain inserts into a collection named _tidemark.staged.…, while its lanes only note the
 // keys that change. The table lands when that collection is renamed to its own, which makes every late load fail. Each
 // lane then reads its noted keys again, and writes the rows once it has passed that read, merged with the changes
-// since.
+// since. Until then replay passes over a noted key's partial changes, so a stored row is always one that the source had.
+// A side that has served, and is restored to the middle of a copy, ends that copy: see EndCutOffCopies.
 //
 // # Claims
 //
