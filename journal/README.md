@@ -53,6 +53,15 @@ To see where the speed stands, begin with [where the time goes](where-the-time-g
 - [Keeping up with both logs through the whole pipeline](peer-reading-both-logs.md)
 - [The pause between PostgreSQL and MongoDB](realdb-the-pause.md)
 - [An idle migration lets its logs rest](what-an-idle-migration-costs.md)
+- [A slow shard holds only its own rows](a-slow-shard-holds-only-its-own-rows.md)
+- [Old rows do not wait for replay's lag](old-rows-wait-for-no-lag.md)
+- [Running lanes take up the orders that only settle tables](new-orders-for-running-lanes.md)
+- [One move of the bookmark covers several batches](one-move-for-several-batches.md)
+- [Noted keys are read beside their lane](reading-notes-beside-the-lane.md)
+- [What a replayed write costs MongoDB, and which savings are real](what-a-write-costs-mongodb.md)
+- [No cheaper way to make a small sharded collection](no-cheaper-small-collection.md)
+- [What a switch over 900 tables waits for](switches-over-900-tables.md)
+- [The copy against dsync, and beyond the caches](the-copy-against-its-goals.md)
 
 ### The way back
 
@@ -82,6 +91,7 @@ To see where the speed stands, begin with [where the time goes](where-the-time-g
 - [PostgreSQL and MongoDB hash long values for the sweep](hashes-on-postgresql-and-mongodb.md)
 - [The scrub of a busy database keeps its pace](the-scrub-of-a-busy-database.md)
 - [A sweep that trailed the copy was built and taken out](the-sweep-trails-the-copy.md)
+- [The sweep waited for replay](the-sweep-waited-for-replay.md)
 
 ### The throttle
 
@@ -99,6 +109,8 @@ To see where the speed stands, begin with [where the time goes](where-the-time-g
 - [On a shared machine, workers and the standby stand aside](standing-aside.md)
 - [What a slow request waits for, and why the brake lets go on one machine](what-a-slow-request-waits-for.md)
 - [The slowest writes wait for a disk that has slowed, and three cures showed nothing](what-the-slowest-writes-wait-for.md)
+- [Short dips find the harm that noise hides](harm-that-noise-hides.md)
+- [A busy built-in source is read as fast as its idle time and its fastest copy allow](what-an-idle-reader-can-send.md)
 
 ### The gateway
 
@@ -120,6 +132,7 @@ To see where the speed stands, begin with [where the time goes](where-the-time-g
 - [Partial indexes are translated only as far as a query can use them](indexes-for-queries.md)
 - [A rehearsal measures MongoDB, in a database of its own](a-rehearsal.md)
 - [Documents in the shape that their users expect](document-shapes.md)
+- [Windmill's schema, through the clients](windmill-through-the-clients.md)
 
 ### Rows, documents and schemas
 
@@ -162,6 +175,10 @@ To see where the speed stands, begin with [where the time goes](where-the-time-g
 - [Sessions that run the application's code have its settings](the-applications-settings.md)
 - [What three public schemas showed of check and its advice](three-public-schemas.md)
 - [PostgreSQL's grants change before the pause, and commit with the fence](grants-change-before-the-pause-first-design.md)
+- [A guard that each session compiled for each table](a-guard-for-each-table.md)
+- [The tables that are free are locked first](free-tables-first.md)
+- [Our own scans held up the standby's replay](short-statements-on-a-standby.md)
+- [Waking the sessions cost a look through all their plans](waking-sessions-cost-their-plans.md)
 
 ### MongoDB
 
@@ -230,6 +247,11 @@ To see where the speed stands, begin with [where the time goes](where-the-time-g
 - [Figures of earlier releases](figures-of-earlier-releases.md)
 - [What the fixes after v0.5.0 cost](what-the-fixes-after-v0.5.0-cost.md)
 - [What the fixes for correctness cost in speed](what-the-fixes-cost.md)
+- [Figures from PostgreSQL to MongoDB, up to v0.6.0 and just after](figures-postgresql-to-mongodb.md)
+- [Figures of the built-in engines on one machine, up to v0.6.0](figures-of-the-built-in-engines.md)
+- [Figures of the built-in engines on 25 to 1,000 machines, up to v0.6.0](figures-on-many-machines.md)
+- [Figures of the proof, up to v0.6.0](figures-of-the-proof.md)
+- [Figures of the throttle, up to v0.6.0](figures-of-the-throttle.md)
 
 ### Tests and first uses
 
@@ -479,6 +501,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [Sweeps that repaired unasked](sweeps-that-repaired-unasked.md)
 - [The largest documents could not be set aside](setting-aside-the-largest-document.md)
 - [The way on destroyed the last copy](the-way-on-destroyed-the-last-copy.md)
+- [An unfinished copy was dropped without being compared](an-unfinished-copy-was-dropped-uncompared.md)
 
 ### Sequences
 
@@ -851,6 +874,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [Two stalls of work that is not migrated](work-outside-the-migration.md)
 - [With the target down, the source stayed frozen and its log had no cap](duties-that-needed-both-sides.md)
 - [Working transactions were evicted](evictions-of-working-transactions.md)
+- [The copy of a growing table followed its new rows](the-copy-followed-new-rows.md)
 
 ### Upgrades
 
