@@ -78,7 +78,7 @@ func TestReadmeHasALineForEveryLossWrongAnswerAndLeak(t *testing.T) {
 		}
 	}
 	for _, title := range heading.FindAllStringSubmatch(page, -1) {
-		if !slices.Contains([]string{"Known issues", "A lost write", "A wrong answer", "A leak", "A stall"}, title[1]) {
+		if !slices.Contains([]string{"Known issues", "A lost write", "A wrong answer", "A leak", "A stall", "A refused switch", "A command that fails", "Slow work"}, title[1]) {
 			t.Errorf("the known issues have the section %q, which is not compared with the README", title[1])
 		}
 	}
