@@ -26,6 +26,8 @@ type largeTable struct {
 	damaged bool
 	// mostRows, unless it is 0, is how many rows a step can take before its call times out.
 	mostRows int
+	// kept is when replay's rows were last given their claims.
+	kept time.Time
 }
 
 func (l *largeTable) change(do func(*side.Claims)) side.Claims {
@@ -50,7 +52,7 @@ func (l *largeTable) step(ctx context.Context, rows int, end func(*side.Claims))
 }
 
 func (l *largeTable) KeepClaims(ctx context.Context, _ *record.Table, rows int) (side.Claims, error) {
-	if c := l.change(func(c *side.Claims) { c.StepRows = 0 }); c.Filled {
+	if c := l.change(func(c *side.Claims) { c.StepRows, l.kept = 0, time.Now() }); c.Filled {
 		return c, nil
 	}
 	return l.step(ctx, rows, func(c *side.Claims) { c.Filled = true })
@@ -90,6 +92,34 @@ func TestClaimsAreFilledInOnATargetTooSlowForWholeSteps(t *testing.T) {
 		if !o.awhile(4*time.Minute, o.tend) {
 			t.Errorf("the fill has got to %+v", table.change(func(*side.Claims) {}))
 		}
+	})
+}
+
+// A cutover's pause would have to make all that were put off.
+func TestReplaysRowsGetTheirClaimsUnderAHold(t *testing.T) {
+	table := &largeTable{claims: side.Claims{Table: handles, Filled: true}}
+	table.play(t, func(o *operator) {
+		wantKept := func(beside string) {
+			_ = retry.Sleep(o.ctx, 20*time.Second)
+			table.change(func(*side.Claims) {
+				if since := time.Since(table.kept); since > 2*time.Second {
+					t.Errorf("beside %s no claims were made for %v", beside, since)
+				}
+			})
+		}
+		o.start()
+		o.insist("get ready", o.tend)
+		if _, err := command(o, api.Adjust, api.Adjustment{Hold: new(time.Hour)}); err != nil {
+			t.Error(err)
+		}
+		wantKept("the scrub")
+		ctx, cancel := context.WithCancel(o.ctx)
+		var verifying sync.WaitGroup
+		verifying.Go(func() { _, _ = api.Verify.Do(ctx, o.caller, api.VerifyRequest{}) })
+		verifying.Go(func() { _, _ = api.Verify.Do(ctx, o.caller, api.VerifyRequest{}) })
+		wantKept("two calls of verify")
+		cancel()
+		verifying.Wait()
 	})
 }
 

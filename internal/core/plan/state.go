@@ -105,6 +105,9 @@ type State struct {
 // LongestHold keeps a monitor that has died from stopping the work for good.
 const LongestHold = time.Hour
 
+// Held reports whether the operator's hold is in force.
+func (s *State) Held() bool { return time.Now().Before(s.HeldUntil) }
+
 // OldestCursors is the first generation whose cursors say what the live side must have. A restore of the standby can bring earlier ones back.
 func (s *State) OldestCursors() uint64 { return max(s.History, s.Origin.Generation) }
 

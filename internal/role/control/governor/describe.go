@@ -63,7 +63,7 @@ func (g *Governor) Describe(state *plan.State, remainingSeconds float64) (api.Pr
 		Aside: rate.Aside && !rate.Capped,
 	}
 	switch {
-	case isHeld(state):
+	case state.Held():
 		t.Reason = "the operator's hold, until " + state.HeldUntil.Format(time.DateTime+" MST")
 	case rate.Capped:
 		t.Reason = "the operator's cap"
@@ -88,7 +88,8 @@ func (g *Governor) atFloor() bool {
 func (g *Governor) describeEnd(state *plan.State, remainingSeconds float64, production api.Production, t *api.Throttle) {
 	s, limit := g.schedule(state), float64(state.MaxBytesPerSecond)
 	if state.MaxSlowdownPercent > 0 {
-		t.LatestSeconds = max(s.Left/throttle.Rate{BytesPerSecond: s.Floor()}.AtMost(limit).BytesPerSecond, remainingSeconds)
+		held := max(time.Until(state.HeldUntil).Seconds(), 0)
+		t.LatestSeconds = max(held+s.Left/throttle.Rate{BytesPerSecond: s.Floor()}.AtMost(limit).BytesPerSecond, remainingSeconds)
 	}
 	if s.Within > 0 {
 		t.FinishBy = state.Started.Add(s.Within)
@@ -103,7 +104,7 @@ func (g *Governor) describeEnd(state *plan.State, remainingSeconds float64, prod
 	switch left := (s.Within - s.Elapsed).Seconds(); {
 	case s.Within > 0 && left <= 0:
 		t.GivesWay, t.Advice = "finish_within", "its time has passed; set another with `tidemark throttle --finish-within`"
-	case s.Within > 0 && isHeld(state):
+	case s.Within > 0 && state.Held():
 		t.GivesWay, t.Advice = "finish_within", "the work stands still while it is held; `tidemark throttle --hold 0` lifts that"
 	case s.Within > 0 && limit > 0 && s.Left/limit > left:
 		t.GivesWay, t.Advice = "finish_within", fmt.Sprintf("it needs %s/s; raise the cap with `tidemark throttle --max-rate`", human.Size(s.Needed()))

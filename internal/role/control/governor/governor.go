@@ -205,11 +205,9 @@ func (g *Governor) step(state *plan.State, demand schedule.Demand, replication s
 	g.scrubPacer.SetRate(scrubRate)
 }
 
-func isHeld(state *plan.State) bool { return time.Now().Before(state.HeldUntil) }
-
 // capOf is the operator's cap in bytes a second, or 0. A hold is the least cap that there is.
 func capOf(state *plan.State) float64 {
-	if isHeld(state) {
+	if state.Held() {
 		return 1
 	}
 	return float64(state.MaxBytesPerSecond)

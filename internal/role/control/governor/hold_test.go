@@ -9,6 +9,18 @@ import (
 	"github.com/tidemark/tidemark/internal/core/plan"
 )
 
+func TestTheLatestEndComesAfterAHold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(plan.State{MaxSlowdownPercent: 10}, 1e9)
+		r.run(5*time.Second, quick)
+		_, free := r.Describe(&r.state, 0)
+		r.state.HeldUntil = time.Now().Add(time.Hour)
+		if _, held := r.Describe(&r.state, 0); held.LatestSeconds != free.LatestSeconds+3600 {
+			t.Errorf("the work ends within %.0f s, and under a hold of an hour within %.0f", free.LatestSeconds, held.LatestSeconds)
+		}
+	})
+}
+
 func TestAHoldStopsAllBulkWorkAndEndsByItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(plan.State{MaxSlowdownPercent: 10, FinishWithin: time.Minute}, 1e9)

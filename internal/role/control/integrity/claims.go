@@ -3,6 +3,7 @@ package integrity
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -180,7 +181,7 @@ func (g *Guard) scrubClaims(ctx context.Context, now schedule.Situation, tables 
 		standing := g.claims.of(now.State, t)
 		return !standing.Filled || standing.PassRows == 0 && time.Since(standing.Checked).Abs() < plan.RepeatInterval
 	})
-	if len(tables) == 0 || g.term.Board.Hushing() || len(now.State.Jobs) > 0 || time.Until(g.claims.scrubDue) > 0 {
+	if len(tables) == 0 || g.term.Board.Hushing() || len(now.State.Jobs) > 0 || now.State.Held() || time.Until(g.claims.scrubDue) > 0 {
 		return nil
 	}
 	t := slices.MinFunc(tables, func(a, b *record.Table) int {
@@ -188,7 +189,18 @@ func (g *Guard) scrubClaims(ctx context.Context, now schedule.Situation, tables 
 	})
 	began := time.Now()
 	defer func() { g.claims.scrubDue = time.Now().Add(scrubClaimsRest * time.Since(began)) }()
-	return paceClaims(ctx, g.governor.PaceScrub, scrubClaimRows, g.claimsChecker(ctx, now, t, false))
+	// Replay's rows wait for this chore, so it gives up its turn if a hold begins.
+	turn, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	g.term.Go(func() {
+		defer giveUp()
+		pace := retry.Pace{First: claimsInterval, Longest: claimsInterval}
+		_ = pace.Until(turn, func() (bool, error) { return g.term.Latest().Held(), nil }) // It fails only once the step has ended.
+	})
+	if err := paceClaims(turn, g.governor.PaceScrub, scrubClaimRows, g.claimsChecker(ctx, now, t, false)); !errors.Is(err, turn.Err()) {
+		return err
+	}
+	return ctx.Err()
 }
 
 func (g *Guard) claimsChecker(ctx context.Context, now schedule.Situation, t *record.Table, afresh bool) func(rows int) (side.Claims, error) {
@@ -212,8 +224,13 @@ func (c *claims) inTurn(ctx context.Context, step func() error) error {
 func (g *Guard) CheckClaims(ctx context.Context, now schedule.Situation, whole bool) ([]side.Claims, error) {
 	for _, t := range claimedTables(now.Sides) {
 		for afresh := whole; ; afresh = false {
-			if err := g.claims.inTurn(ctx, func() error {
-				return paceClaims(ctx, g.governor.PaceAwaited, hurriedClaimRows, g.claimsChecker(ctx, now, t, afresh))
+			// It waits for the budget before it takes its turn, or it would keep the chore waiting too.
+			if err := paceClaims(ctx, g.governor.PaceAwaited, hurriedClaimRows, func(rows int) (standing side.Claims, err error) {
+				err = g.claims.inTurn(ctx, func() (err error) {
+					standing, err = g.claimsChecker(ctx, now, t, afresh)(rows)
+					return err
+				})
+				return standing, err
 			}); err != nil {
 				return nil, err
 			}
