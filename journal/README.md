@@ -270,6 +270,7 @@ To see where the speed stands, begin with [where the time goes](where-the-time-g
 - [Two waves can be run from the manual, which lacked four steps](two-waves-from-the-manual.md)
 - [Under writers that never stop, two waves first went wrong in three ways, and now match their record](two-waves-under-plain-drivers.md)
 - [Tests that switch get a quiet machine, and their flakes are hunted on a loud one](tests-that-share-a-machine.md)
+- [The promises after the faster copy: no lost write and no wrong answer](the-promises-after-the-faster-copy.md)
 
 ## Bugs
 
