@@ -7,7 +7,6 @@ These commits are ancestors of the main line, but their changes are not in the p
 | 8fb445ee | [A sweep that trails the copy](the-sweep-trails-the-copy.md) | None on one machine, and at the peak it took from replay |
 | c17e9284 | The first form of [a sweep that reads on](the-sweep-waited-for-replay.md) | 9.8 to 10.3 s, against 10.3 to 12.5 |
 | 721313c3 | Timers of the row store's reader that may be a millisecond late | None |
-| da83c3a0 | The throttle repeats a sounding while queues fall | In simulation lingering harm is 3.8 times, against 6.2. [Another design](harm-that-noise-hides.md) took its place |
 | 7b2d02e1 | A gate inside the users' own role on MongoDB | It ends three leaks for those who hold such a role, at a cost that grows with the tables |
 | 56d16ec2 | A prototype of [a second login for rows](a-second-login-for-rows.md) | |
 
