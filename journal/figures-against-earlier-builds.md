@@ -2,6 +2,32 @@
 
 The manual keeps the latest figure of each kind. These are the comparisons with earlier builds, and the goals of that time. Their machines and commands are on the pages that the headings name.
 
+## The built-in engines with default settings
+
+```sh
+tidemark bench migrate --rows 20000000 --workers 8 --source-nodes 4 --target-shards 4 \
+  --transfer-fraction 0 --switches 1 --warmup 2s --hold 200ms
+```
+
+Each pair of builds took turns on a VM of its own, with 32 AMD EPYC cores and nothing else running. All were built without cgo. `baseline`, which is `ff6c3e6`, has no throttle and no `--transfer-fraction`.
+
+| | v0.6.0 | `547a3e26` | `baseline` | `547a3e26` |
+|---|---|---|---|---|
+| **To a verified cutover, s** | Over 90 | **31.6 / 22.9 / 22.5** | 48.7 / 30.8 / 35.2 | **31.9 / 34.0 / 20.9** |
+| The copy, s | Unfinished | 23.3 / 13.6 / 14.3 | 33.3 / 19.2 / 23.6 | 22.9 / 24.8 / 12.7 |
+| Reads' p99 before `start`, ms | | 7.2 / 8.0 / 7.2 | 28 / 12 / 11 | 7.1 / 8.3 / 7.1 |
+| Reads' p99 until ready | | 12 / 12 / 11 | 762 / 430 / 207 | 11 / 12 / 11 |
+| Writes' p99 before `start` | | 9.3 / 9.9 / 9.3 | 85 / 14 / 13 | 8.8 / 11 / 8.8 |
+| Writes' p99 until ready | | 95 / 47 / 97 | 195 / 150 / 182 | 126 / 99 / 47 |
+| Lag p99 in the copy, ms | | 199 / 162 / 215 | 207 / 128 / 162 | 260 / 266 / 162 |
+| Pause, ms | | 28 / 23 / 32 | 45 / 48 / 42 | 27 / 27 / 24 |
+| Seconds that the cores waited for the host's | 4 / 3 / 6 | 2 / 7 / 1 | 35 / 6 / 9 | 3 / 28 / 0 |
+
+`--timeout 100s` ended the runs of v0.6.0, which had copied 36%, 47% and 52% at their last reports. They gave no delays and compared no values. No other run had a violation.
+
+**No gain in time over `baseline` is shown**, since the ranges overlap. Reads suffer far less than they did there, but writes' p99 grows five to fourteen times, against a goal of 10%.
+The copy took either 13 to 14 s or 23 to 25 s. In the slow runs the typical write took 35 to 40 ms, and in the others about 10. We have not found why.
+
 ## [The built-in engines](figures-of-the-built-in-engines.md)
 
 "Now" is commit `32c491c`. `baseline` is `ff6c3e6`, which has no throttle. The two ran in turn.

@@ -90,6 +90,35 @@ The same command with `--limit 160s`, on a VM of 32 cores that ran nothing else,
 The job now ends, but misses its 60 s, and production's p99 is far from its 10%. Making 48 collections at once shows no gain here: the single run above took 68 s without it.
 Updates' p99 stays at 59 ms or more after the copy and the sweep, so bulk work alone does not explain it. All the servers share this machine's cores and disk, and we have not found the cause.
 
+## Against 0a317db0
+
+The same command and method, on a VM of the same kind. One build of the benchmark drove both, and `0a317db0` went first in each pair.
+
+| | 0a317db0 | 547a3e26 |
+|---|---|---|
+| **Seconds from `start` to a cutover** | 86, 66, 68 | **56, 58, 120** |
+| `start`, s | 10, 9.0, 7.9 | 5.1, 5.0, 5.3 |
+| The copy, s | 62, 50, 51 | 45, 46, 100 |
+| From there until ready, s | 11, 3.8, 6.6 | 3.4, 3.7, 11 |
+| Reads' p99 in the control, ms | 2.0, 1.3, 1.4 | 1.6 each time |
+| Reads' p99 in the copy | 4.8, 3.1, 3.4 | 3.1, 2.9, 2.7 |
+| Updates' p99 in the control | 3.4, 3.3, 3.7 | 3.3, 3.4, 3.5 |
+| Updates' p99 in the copy | 71, 9.1, 8.6 | 7.7, 7.9, 10 |
+| MongoDB's CPU for a write before the cutover, µs | 313, 301, 271 | 261, 276, 296 |
+| Lag p99 then, s | 0.53 each time | 0.51, 0.52, 0.50 |
+| Lag p99 on the way back, s | 0.84, 0.91, 0.84 | 0.83, 1.07, 0.89 |
+| The cutover's pause, s | 0.33, 0.44, 0.38 | 0.37, 0.43, 0.32 |
+| The rollback's pause, s | 0.81, 0.73, 0.69 | 0.60, 0.67, 0.64 |
+| The largest process, MiB | 492, 493, 524 | 525, 491, 523 |
+| Every value | Equal each time | Equal each time |
+| Seconds that the cores waited for the host's | 163, 13, 20 | 11, 8, 14 |
+
+**Two runs met the 60 s, and the third took twice that.** Its host was quiet, and its load average was 15 where the others had 22 and 26, so the copy was waiting.
+The throttle is our guess. The runs were ended before the table that says what the copy waited for, so the cause is not known.
+
+`start` and the rollback's pause are shorter in every run. MongoDB's CPU shows no gain, and **production's p99 still misses its 10%**: it about doubles for reads, and grows two or three times for updates.
+The updates' p99 of 60 ms and more in the copy came only in the run from which the host withheld most, so its absence is no gain of the later build.
+
 ## What it costs, and what went wrong
 
 - Each early sweep started the lanes again. On eight shards with a standby, that gave 3 to 4 s of lag each time. They now [take up its orders as they run](new-orders-for-running-lanes.md).
