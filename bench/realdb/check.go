@@ -56,13 +56,17 @@ type part struct {
 // parts cover every key of each table.
 func (t *trial) parts() (parts []part) {
 	const checkRows = 250_000
-	var cuts []int64
-	for _, run := range [][2]int64{{0, t.data.rows}, {t.firstNewKey(), t.inserted.Load()}} {
-		for rows := int64(checkRows); t.data.keys == successiveKeys && rows < run[1]; rows += checkRows {
-			cuts = append(cuts, run[0]+rows)
-		}
-	}
 	for n := range t.data.tables {
+		runs := [][2]int64{{0, t.data.rowsOf(n)}}
+		if n == 0 {
+			runs = append(runs, [2]int64{t.firstNewKey(), t.inserted.Load()})
+		}
+		var cuts []int64
+		for _, run := range runs {
+			for rows := int64(checkRows); t.data.keys == successiveKeys && rows < run[1]; rows += checkRows {
+				cuts = append(cuts, run[0]+rows)
+			}
+		}
 		rest, from := part{table: tableName(n), condition: "true", filter: bson.M{}}, int64(0)
 		for _, to := range cuts {
 			parts = append(parts, part{

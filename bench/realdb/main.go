@@ -31,7 +31,7 @@ type settings struct {
 	scale                           float64
 	swapEvery, largeHot             int64
 	writesPerSecond, readsPerSecond int
-	duration, limit                 time.Duration
+	duration, limit, control, every time.Duration
 	embed, limits, json, running    bool
 }
 
@@ -88,7 +88,9 @@ func command() *cobra.Command {
 	flags.IntVar(&s.writesPerSecond, "writes", 80_000, "writes a second, for lag and application")
 	flags.IntVar(&s.readsPerSecond, "reads", 500, "single reads a second, with a fifth as many single updates, for peak and peak-large")
 	flags.DurationVar(&s.duration, "duration", 30*time.Second, "how long to write in each direction for lag, and in each stretch for application")
-	flags.DurationVar(&s.limit, "limit", 10*time.Minute, "the longest that one run may take, beside --duration")
+	flags.DurationVar(&s.control, "control", 0, "how long the load of peak and peak-large runs alone before start (default: --duration, up to 20s)")
+	flags.DurationVar(&s.every, "every", 0, "in peak and peak-large, also print the load's rate and delays so often")
+	flags.DurationVar(&s.limit, "limit", 10*time.Minute, "the longest that one run may take, beside --duration and --control")
 	flags.BoolVar(&s.json, "json", false, "print the runs as JSON, and the text on standard error")
 	return c
 }
@@ -105,11 +107,6 @@ func measure(ctx context.Context, s settings, names []string) (err error) {
 	}
 	var results []result
 	defer func() {
-		for _, res := range results {
-			if res.Phases != nil {
-				fmt.Fprint(text, phaseTable(res))
-			}
-		}
 		if s.json {
 			err = errors.Join(err, json.NewEncoder(os.Stdout).Encode(results))
 		}
@@ -119,6 +116,8 @@ func measure(ctx context.Context, s settings, names []string) (err error) {
 			res.Figure = name + " " + res.Figure
 			if results = append(results, res); res.Phases == nil {
 				fmt.Fprintln(text, res)
+			} else {
+				fmt.Fprint(text, phaseTable(res))
 			}
 		})
 		if err != nil {

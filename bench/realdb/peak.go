@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,8 +25,8 @@ import (
 const hotCommitKeys = 100
 
 const (
-	// longestControl bounds the control, and the warm-up before it.
-	longestControl = 20 * time.Second
+	// longestWarmUp bounds the warm-up, and a control whose length is not given.
+	longestWarmUp = 20 * time.Second
 	// switchTries is how often a switch is asked for. One that is refused or given up counts in its phase's time.
 	switchTries = 5
 )
@@ -58,12 +59,16 @@ func throughThePeak(ctx context.Context, t *trial, m *tidemark, source rowStore,
 	load := t.startLoad(ctx, rows)
 	t.startRequests(ctx, load, rows, &line.reads, &line.updates)
 	defer func() { load.stop() }()
-	for _, next := range []string{controlPhase, startingPhase} {
-		if err := retry.Sleep(ctx, min(t.duration, longestControl)); err != nil {
-			return err
-		}
-		line.enter(next)
+	defer line.tick(ctx)()
+	warmUp := min(t.duration, longestWarmUp)
+	if err := retry.Sleep(ctx, warmUp); err != nil {
+		return err
 	}
+	line.enter(controlPhase)
+	if err := retry.Sleep(ctx, cmp.Or(t.control, warmUp)); err != nil {
+		return err
+	}
+	line.enter(startingPhase)
 	m.observe = line.observe
 	if err := t.timeCopy(ctx, m, m.follow); err != nil {
 		return err

@@ -1,15 +1,17 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"text/tabwriter"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/base/latency"
+	"github.com/tidemark/tidemark/internal/base/retry"
 )
 
 // These phases are the benchmark's. Those between starting and steady are named by the status.
@@ -47,7 +49,7 @@ type phase struct {
 type timeline struct {
 	trial          *trial
 	tool           *tidemark
-	reads, updates latency.Histogram
+	reads, updates delays
 
 	phases []phase
 	// elapsed and written are of the last phase's beginning.
@@ -72,10 +74,31 @@ func (l *timeline) endPhase() {
 	p, written := l.current(), l.trial.written.Load()
 	res := l.elapsed(written - l.written)
 	p.Seconds, p.Writes, p.CPUSeconds, l.written = res.Seconds, res.Rows, res.CPUSeconds, written
-	p.Reads, p.Updates = *delayOf(&l.reads), *delayOf(&l.updates)
-	// The table comes only after the cleaning up, which takes minutes on a large cluster.
-	fmt.Fprintf(os.Stderr, "%s: %.1f s, %.0f writes/s; p50 and p99 in ms: reads %.1f, %.1f, updates %.1f, %.1f\n", p.Name, p.Seconds, res.RowsPerSecond,
-		1e3*p.Reads.P50Seconds, 1e3*p.Reads.P99Seconds, 1e3*p.Updates.P50Seconds, 1e3*p.Updates.P99Seconds)
+	p.Reads, p.Updates = *delayOf(&l.reads.phase), *delayOf(&l.updates.phase)
+	printStretch(fmt.Sprintf("%s: %.1f s", p.Name, p.Seconds), res.RowsPerSecond, &p.Reads, &p.Updates)
+}
+
+// tick prints a line as often as --every asks, until it is stopped. A phase's p99 does not show whether one stall has made it.
+func (l *timeline) tick(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var ticking sync.WaitGroup
+	ticking.Go(func() {
+		for l.trial.every > 0 {
+			began, written := time.Now(), l.trial.written.Load()
+			if retry.Sleep(ctx, l.trial.every) != nil {
+				return
+			}
+			rate := float64(l.trial.written.Load()-written) / time.Since(began).Seconds()
+			printStretch("lately", rate, delayOf(&l.reads.recent), delayOf(&l.updates.recent))
+		}
+	})
+	return func() { cancel(); ticking.Wait() }
+}
+
+// printStretch begins with the time at the stretch's end, by which it can be set beside the servers' logs.
+func printStretch(name string, writesPerSecond float64, reads, updates *delay) {
+	fmt.Fprintf(os.Stderr, "%s %s, %.0f writes/s; p50 and p99 in ms: reads %.2f, %.2f, updates %.2f, %.2f\n", time.Now().Format("15:04:05.0"), name, writesPerSecond,
+		1e3*reads.P50Seconds, 1e3*reads.P99Seconds, 1e3*updates.P50Seconds, 1e3*updates.P99Seconds)
 }
 
 // current returns the phase that is under way.

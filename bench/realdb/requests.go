@@ -25,11 +25,19 @@ type requestStore interface {
 	bumpOne(ctx context.Context, table string, key int64) error
 }
 
+// delays counts each request twice: for its phase, and for the next line that --every prints.
+type delays struct{ phase, recent latency.Histogram }
+
+func (d *delays) record(took time.Duration) {
+	d.phase.Record(took)
+	d.recent.Record(took)
+}
+
 // startRequests adds single reads and updates to a load, and times those that succeed. They leave the hot keys alone,
 // whose wait is for the load's own locks.
-func (t *trial) startRequests(ctx context.Context, l *load, s requestStore, reads, updates *latency.Histogram) {
+func (t *trial) startRequests(ctx context.Context, l *load, s requestStore, reads, updates *delays) {
 	updateRows, _ := divide(t.data.rows)
-	start := func(period time.Duration, delays *latency.Histogram, request func(context.Context, string, int64) error) {
+	start := func(period time.Duration, of *delays, request func(context.Context, string, int64) error) {
 		l.running.Go(func() {
 			for due := time.Now().Add(rand.N(period)); ; due = due.Add(period) {
 				late := time.Since(due)
@@ -40,7 +48,7 @@ func (t *trial) startRequests(ctx context.Context, l *load, s requestStore, read
 				sent := time.Now()
 				table, key := t.data.place(hotKeys + rand.N(updateRows-hotKeys))
 				if request(ctx, table, key) == nil {
-					delays.Record(time.Since(sent) + max(late, 0))
+					of.record(time.Since(sent) + max(late, 0))
 				}
 				due = due.Add(max(late-mostDebt, 0))
 			}

@@ -61,7 +61,7 @@ func (r *rig) withTarget(ctx context.Context, data dataset, report func(result),
 	t.targetURL = withDatabase(r.mongoURL, name, nil)
 	t.appURL = strings.Replace(withDatabase(r.mongoURL, name, r.appUser()), "authSource=admin", "authSource="+name, 1)
 	defer func(ctx context.Context) { err = errors.Join(err, t.clear(ctx)) }(context.WithoutCancel(ctx))
-	ctx, cancel := context.WithTimeout(ctx, r.limit+2*stretches*r.duration)
+	ctx, cancel := context.WithTimeout(ctx, r.limit+r.control+2*stretches*r.duration)
 	defer cancel()
 	if err := t.command(ctx, t.documents, "createUser", r.name, "pwd", r.password, "roles", bson.A{"readWrite"}); err != nil {
 		return err
