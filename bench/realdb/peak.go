@@ -47,7 +47,7 @@ func throughThePeak(ctx context.Context, t *trial, m *tidemark, source rowStore,
 	if _, err := t.app.Exec(ctx, bumpEachFunction); err != nil {
 		return err
 	}
-	requests, err := pgxpool.New(ctx, withOption(withDatabase(t.postgresURL, t.name, t.appUser()), fmt.Sprint("default_query_exec_mode=exec&pool_max_conns=", 2*requesters)))
+	requests, err := pgxpool.New(ctx, withOption(withDatabase(t.postgresURL, t.name, t.appUser()), fmt.Sprint("default_query_exec_mode=exec&pool_max_conns=", 2*rowRequesters)))
 	if err != nil {
 		return err
 	}
@@ -57,7 +57,7 @@ func throughThePeak(ctx context.Context, t *trial, m *tidemark, source rowStore,
 	defer func() { m.observe = nil; t.report(line.end(err != nil)) }()
 
 	load := t.startLoad(ctx, rows)
-	t.startRequests(ctx, load, rows, &line.reads, &line.updates)
+	t.startRequests(ctx, load, rows, rowRequesters, &line.reads, &line.updates)
 	defer func() { load.stop() }()
 	defer line.tick(ctx)()
 	warmUp := min(t.duration, longestWarmUp)
@@ -79,7 +79,7 @@ func throughThePeak(ctx context.Context, t *trial, m *tidemark, source rowStore,
 	load.stop()
 	line.enter(wayBackPhase)
 	load = t.startLoad(ctx, documents)
-	t.startRequests(ctx, load, documents, &line.reads, &line.updates)
+	t.startRequests(ctx, load, documents, documentRequesters, &line.reads, &line.updates)
 	return line.switchUnder(ctx, load, rollbackPhase, documents, rows, t.data.rows+maxProbes)
 }
 

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// requesters is how many single reads can be under way at once, and how many single updates.
-	requesters = 16
+	// These are how many single reads can be under way at once, and how many single updates.
+	// A read through a router takes several times as long, and too few requesters would time their own queue.
+	rowRequesters, documentRequesters = 16, 64
 	// readsPerUpdate is how many single reads there are for each single update.
 	readsPerUpdate = 5
 )
@@ -35,7 +36,7 @@ func (d *delays) record(took time.Duration) {
 
 // startRequests adds single reads and updates to a load, and times those that succeed. They leave the hot keys alone,
 // whose wait is for the load's own locks.
-func (t *trial) startRequests(ctx context.Context, l *load, s requestStore, reads, updates *delays) {
+func (t *trial) startRequests(ctx context.Context, l *load, s requestStore, requesters int, reads, updates *delays) {
 	updateRows, _ := divide(t.data.rows)
 	start := func(period time.Duration, of *delays, request func(context.Context, string, int64) error) {
 		l.running.Go(func() {
@@ -54,7 +55,7 @@ func (t *trial) startRequests(ctx context.Context, l *load, s requestStore, read
 			}
 		})
 	}
-	period := time.Second * requesters / time.Duration(t.readsPerSecond)
+	period := time.Second * time.Duration(requesters) / time.Duration(t.readsPerSecond)
 	for range requesters {
 		start(period, reads, s.readOne)
 		start(period*readsPerUpdate, updates, s.bumpOne)
