@@ -17,6 +17,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 )
@@ -171,10 +172,22 @@ func (s spreadRows) add(ctx context.Context, batch *pgx.Batch, keys []int64, amo
 	return s.app.SendBatch(ctx, batch).Close()
 }
 
-// spreadDocuments is a documentStore whose updates go to all collections, each batch in one transaction.
+// spreadDocuments is a documentStore whose updates go to all collections, in transactions.
 type spreadDocuments struct{ documentStore }
 
-func (s spreadDocuments) bump(ctx context.Context, keys []int64) error { return s.add(ctx, keys, 1) }
+// bump gives a writer's hot key a transaction of its own, as on PostgreSQL. In one that spans shards, so many
+// versions of a document have overflowed the stack of MongoDB 8.3.7's primaries.
+func (s spreadDocuments) bump(ctx context.Context, keys []int64) error {
+	slices.Sort(keys)
+	hot, _ := slices.BinarySearch(keys, hotKeys)
+	var group errgroup.Group
+	for _, keys := range [][]int64{keys[:hot], keys[hot:]} {
+		if len(keys) > 0 {
+			group.Go(func() error { return s.add(ctx, keys, 1) })
+		}
+	}
+	return group.Wait()
+}
 
 func (s spreadDocuments) transfer(ctx context.Context, keys []int64) error {
 	return s.add(ctx, keys, -1, 1)
