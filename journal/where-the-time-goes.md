@@ -1,5 +1,7 @@
 # Where the time goes in the main job
 
+[The third table](the-peak-on-separate-machines.md) is of a later build, which passes the peak.
+
 ## The questions
 
 The main job is a migration of 900 tables, of which the 20 busiest are large, under 80,000 writes a second, from before `start` until after a rollback.
