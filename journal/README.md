@@ -1,7 +1,7 @@
 # Journal
 
 Each entry is one [design decision](#design-decisions), with the options, their numbers and the choice, or one [bug](#bugs). An entry tells of its own time, and [the manual](../README.md) of today's product.
-To see where the speed stands, begin with [where the time goes](where-the-time-goes.md). Some entries were written of commit `19f48e5a`, before [it was merged](merging-the-work-that-was-set-aside.md).
+To see where the speed stands, begin with [the peak on separate machines](the-peak-on-separate-machines.md). Some entries were written of commit `19f48e5a`, before [it was merged](merging-the-work-that-was-set-aside.md).
 
 ## Design decisions
 
@@ -62,6 +62,7 @@ To see where the speed stands, begin with [where the time goes](where-the-time-g
 - [No cheaper way to make a small sharded collection](no-cheaper-small-collection.md)
 - [What a switch over 900 tables waits for](switches-over-900-tables.md)
 - [The copy against dsync, and beyond the caches](the-copy-against-its-goals.md)
+- [The peak on separate machines](the-peak-on-separate-machines.md)
 
 ### The way back
 
