@@ -49,7 +49,11 @@ func runDrillBut(t *testing.T, cores float64, left []string, args ...string) (h 
 	drill := exec.CommandContext(t.Context(), os.Args[0], slices.Concat(args, []string{"-dir", dir, "-binary", clitest.Binary})...)
 	drill.Env = append(os.Environ(), drillVariable+"=1")
 	output, err := drill.CombinedOutput()
-	h, unread := history.Read(recordIn(filepath.Join(dir, "seed-1")))
+	seed := "1"
+	if at := slices.Index(args, "-seed"); at >= 0 {
+		seed = args[at+1]
+	}
+	h, unread := history.Read(recordIn(filepath.Join(dir, "seed-"+seed)))
 	if unread == nil {
 		found := h.Check()
 		for _, check := range left {
