@@ -93,12 +93,19 @@ func onDatabases(ctx context.Context, o options, binary, dir string) error {
 		if err := errors.Join(d.useDatabases(ctx, p), d.load.Dial(ctx)); err != nil {
 			return err
 		}
+		if err := d.load.MakeExtras(ctx); err != nil {
+			return err
+		}
 		s := newSiege(d, p, etcd)
+		s.arm()
 		d.trouble = s
 		if err := d.run(ctx); err != nil {
 			return err
 		}
 		if err := s.checkBlock(ctx); err != nil {
+			return err
+		}
+		if err := s.plantLoss(ctx); err != nil {
 			return err
 		}
 		if err := s.plantForeignWrites(ctx); err != nil {

@@ -78,7 +78,7 @@ func (d *drill) run(ctx context.Context) error {
 
 // pace returns the lines of a migration file that make the copy take about so long, or longer if the throttle is on.
 func (d *drill) pace(seconds int64) string {
-	lines := fmt.Sprintf("max_rate: %d\n", d.keys*5/2*load.RowBytes/seconds)
+	lines := fmt.Sprintf("max_rate: %d\n", (d.keys*5/2+130000)*load.RowBytes/seconds)
 	if !d.throttle {
 		lines += "max_slowdown: off\n"
 	}
@@ -203,6 +203,9 @@ func (d *drill) audit(ctx context.Context) error {
 			return errors.Join(errors.New("the live side did not stay still"), err)
 		}
 		if err := d.load.AuditCoins(ctx); err != nil {
+			return err
+		}
+		if err := d.auditExtras(ctx); err != nil {
 			return err
 		}
 		for _, c := range append(standby, after...) {

@@ -28,7 +28,7 @@ import (
 
 const (
 	// patience is how long anything may take once faults have healed.
-	patience    = 2 * time.Minute
+	patience    = 3 * time.Minute
 	statusPause = 100 * time.Millisecond
 )
 

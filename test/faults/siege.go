@@ -315,7 +315,7 @@ func (s *siege) sufferAWhile(ctx context.Context) error {
 	return s.suffer(ctx, f, s.phase(), func() { s.hold(ctx, f, now, length) }, s.recover)
 }
 
-func (s *siege) whileCopying(ctx context.Context) error {
+func (s *siege) whileCopyingBlindly(ctx context.Context) error {
 	s.asked = ""
 	_, err := s.awaitStatus(ctx, "the copy", func(status api.Status) bool { return status.Copy.Fraction > 0.1 })
 	for faults := 0; err == nil && faults < 3 && (faults == 0 || s.latest.Load().Phase != api.Replicating); faults++ {

@@ -10,7 +10,7 @@ import (
 
 const (
 	// A table is staged from stagedRows or stagedBytes on. Below both, the collection and the rename cost more than plain inserts save.
-	stagedRows, stagedBytes = 1_000_000, 1 << 30
+	stagedRows, stagedBytes = 2500, 1 << 30
 	// Only the mostStaged largest are, since each has an entry that every batch of replay may read.
 	mostStaged = 64
 	// A table may have notesPerRow notes for each of its rows, and at least leastNotes.

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/hook"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -131,6 +132,7 @@ func (l *lane) rereadingOf(t *record.Table) *rereading {
 
 // commitNotes leaves the lane's position, and the time of its next batch, as they are.
 func (l *lane) commitNotes(ctx context.Context, changes []side.Change, taken []side.Notes) error {
+	hook.At(ctx, "reread")
 	writes, unfit := l.seen.fold(changes)
 	if err := l.feed.Accuse.Rejections(ctx, unfit); err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/tidemark/tidemark/internal/base/hook"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/snapshot"
@@ -33,7 +34,10 @@ func (s Sweeper) Divider(pass Pass) snapshot.Divider {
 		for _, entry := range chunk.Entries {
 			compared.Bytes += len(entry.Key) + len(entry.Row)
 		}
-		accusing := snapshot.Share{Do: func() (plan.Tally, error) { return plan.Tally{}, s.Accuse(ctx, found.suspects) }}
+		accusing := snapshot.Share{Do: func() (plan.Tally, error) {
+			hook.At(ctx, "look")
+			return plan.Tally{}, s.Accuse(ctx, found.suspects)
+		}}
 		for i := range found.suspects {
 			key := &found.suspects[i].Key
 			*key, accusing.Bytes = slices.Clone(*key), accusing.Bytes+suspectBytes+len(*key)

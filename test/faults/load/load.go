@@ -105,6 +105,7 @@ func (l *Load) Run(ctx context.Context) {
 		running.Go(func() { l.payers.run(ctx) })
 	}
 	running.Go(func() { l.churn(ctx) })
+	running.Go(func() { l.runExtras(ctx) })
 	for mover := range moverCount {
 		running.Go(func() { l.moveCoins(ctx, mover) })
 	}

@@ -114,7 +114,10 @@ func (p *Pair) startMongo(ctx context.Context, shards, members int, sole bool) (
 	if p.Mongo, err = mongotest.Start(ctx, o); err != nil {
 		return err
 	}
-	if p.target, err = p.Mongo.NewDatabase(ctx); err != nil || sole {
+	if p.target, err = p.Mongo.NewDatabase(ctx); err == nil {
+		err = p.target.GrantZones(ctx)
+	}
+	if err != nil || sole {
 		return err
 	}
 	if p.twin, err = p.Mongo.NewDatabase(ctx); err != nil || shards == 0 {

@@ -9,6 +9,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/x/bsonx/bsoncore"
 
+	"github.com/tidemark/tidemark/internal/base/hook"
 	"github.com/tidemark/tidemark/internal/core/record"
 )
 
@@ -96,6 +97,7 @@ func (b *Bulk) sendGroups(ctx context.Context, writes []bulkWrite) ([]bulkWrite,
 	if groups == nil {
 		return writes, nil
 	}
+	hook.At(ctx, "group")
 	for len(groups) > 0 {
 		var buffer []byte
 		var updates []bulkWrite

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/hook"
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
 	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
@@ -19,6 +20,9 @@ import (
 func (s *Receiver) Apply(ctx context.Context, batch side.Batch) error {
 	if len(batch.Changes) == 0 && len(batch.With) == 0 && len(batch.Notes) == 0 {
 		return s.moveCursor(ctx, batch)
+	}
+	if hook.On("lose") {
+		batch.Changes = slices.DeleteFunc(slices.Clone(batch.Changes), func(c side.Change) bool { return c.Table.Name == "x7" || c.Table.Name == "bulk0" })
 	}
 	batch.Changes = lastKeyFirst(batch.Changes)
 	vacated := map[*record.Table]bool{}

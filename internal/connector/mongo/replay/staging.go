@@ -12,6 +12,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
+	"github.com/tidemark/tidemark/internal/base/hook"
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
 	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
@@ -147,6 +148,7 @@ func (s *Receiver) land(ctx context.Context, tables []*record.Table, staged []st
 	})
 	// A lane that took its notes while it could still act on an earlier stage would note nothing for the next change.
 	for stage := store.Renamed; err == nil && stage <= store.Landed; stage++ {
+		hook.At(ctx, "landing")
 		err = s.changeStagings(ctx, tables, staged, func(v *store.View, g store.Staging) bson.D {
 			at := slices.IndexFunc(v.Staged, func(stored store.Staging) bool { return stored.UUID.Equal(g.UUID) })
 			if at < 0 || v.Gates[g.Table].Generation != g.Generation {
@@ -300,6 +302,7 @@ func (l *loader) admit(v *store.View) error {
 
 // storeStaged fails if the staging collection is gone, but not before it has found out where the next try must go.
 func (l *loader) storeStaged(ctx context.Context, part part) error {
+	hook.At(ctx, "insert")
 	taken, err := l.into.InsertPlainly(ctx, l.side.Sessions, part.Insertion, l.staging.UUID)
 	if errors.Is(err, documents.ErrOtherCollection) {
 		v, failure := l.side.RecentView(ctx, func(*store.View) bool { return false })

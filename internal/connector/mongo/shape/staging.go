@@ -12,6 +12,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/base/hook"
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
@@ -172,6 +173,7 @@ func (s *Shaper) RenameStaging(ctx context.Context, c *store.Collection, g store
 	err := s.carryOver(ctx, c, name, g.UUID)
 	if err == nil {
 		err = s.Unblocked(ctx, store.AbandonedAfter, func() error {
+			hook.At(ctx, "rename")
 			_, err := store.Durably(ctx, s.Admin, store.Doc("renameCollection", s.Namespace(name), "to", s.Namespace(c.Name()), "collectionUUID", g.UUID, "dropTarget", g.Replaces))
 			return err
 		})

@@ -8,6 +8,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/base/fanout"
+	"github.com/tidemark/tidemark/internal/base/hook"
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
@@ -116,6 +117,9 @@ func (s *Shaper) createInZone(ctx context.Context, t *record.Table, name, zone s
 		if err := s.createValidated(ctx, name, validator); err != nil {
 			return err
 		}
+	}
+	if _, small := s.Config.Placement.Small[t.Name]; small {
+		hook.At(ctx, "making")
 	}
 	if err := s.createCollection(ctx, name, key); err != nil || zone == "" {
 		return err
