@@ -25,7 +25,7 @@ import (
 var (
 	// AIM is like "rename=kill self,pause primary;reread=silence self".
 	aims   = map[string][]card{}
-	spread = map[string]time.Duration{"making": 150, "insert": 30, "rename": 250, "landing": 30, "reread": 30, "chunk": 30, "look": 30}
+	spread = map[string]time.Duration{"making": 150, "insert": 30, "rename": 250, "landing": 30, "reread": 30, "chunk": 30, "look": 30, "early": 30}
 )
 
 func hookFile(name string) string { return filepath.Join(hook.Dir(), name) }

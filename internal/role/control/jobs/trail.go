@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark/tidemark/internal/base/hook"
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -21,7 +22,7 @@ import (
 // get their indexes and their sweep beside the loads of the others: see journal/the-sweep-trails-the-copy.md.
 const (
 	// They leave in groups, since each costs replay some barriers. A group has one part in mostGroups of the bytes, and at least leastGroupBytes.
-	mostGroups, leastGroupBytes = 8, 128 << 20
+	mostGroups, leastGroupBytes = 8, 1 << 20
 	trailingGap                 = 250 * time.Millisecond
 )
 
@@ -75,6 +76,7 @@ func (r *Runner) finishEarly(ctx context.Context, now schedule.Situation, job pl
 	if err := moveGatesOf(ctx, now, job, tables, side.GateClosed, side.GateClean); err != nil {
 		return err
 	}
+	hook.At(ctx, "early")
 	if err := r.term.Save(ctx); err != nil {
 		return err
 	}
