@@ -105,7 +105,9 @@ func (l *Load) Run(ctx context.Context) {
 		running.Go(func() { l.payers.run(ctx) })
 	}
 	running.Go(func() { l.churn(ctx) })
-	running.Go(func() { l.runExtras(ctx) })
+	if l.payers != nil {
+		running.Go(func() { l.runExtras(ctx) })
+	}
 	for mover := range moverCount {
 		running.Go(func() { l.moveCoins(ctx, mover) })
 	}
