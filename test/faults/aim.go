@@ -25,7 +25,7 @@ import (
 var (
 	// AIM is like "rename=kill self,pause primary;reread=silence self".
 	aims   = map[string][]card{}
-	spread = map[string]time.Duration{"making": 150, "insert": 30, "rename": 250, "landing": 30, "reread": 30, "chunk": 30, "look": 30, "early": 30}
+	spread = map[string]time.Duration{"making": 150, "insert": 30, "rename": 250, "landing": 30, "reread": 30, "chunk": 30, "look": 30, "early": 30, "parted": 30}
 )
 
 func hookFile(name string) string { return filepath.Join(hook.Dir(), name) }
@@ -34,6 +34,9 @@ func (s *siege) arm() {
 	_ = os.MkdirAll(hook.Dir(), 0o700)
 	if os.Getenv("SPOIL") != "" {
 		_ = os.WriteFile(hookFile("spoil"), nil, 0o600)
+	}
+	if os.Getenv("SLOW") != "" && s.latest.Load() == nil || os.Getenv("SLOW") != "" && s.latest.Load().Phase != api.Replicating {
+		_ = os.WriteFile(hookFile("slow"), nil, 0o600)
 	}
 	for part := range strings.SplitSeq(os.Getenv("AIM"), ";") {
 		point, list, _ := strings.Cut(part, "=")
@@ -116,6 +119,7 @@ func (s *siege) whileCopying(ctx context.Context) error {
 	}
 	fmt.Println("faults not made:", aims)
 	clear(aims)
+	_ = os.Remove(hookFile("slow"))
 	if os.Getenv("SPOIL") != "" {
 		for point := range spread {
 			_ = os.Remove(hookFile("quota." + point))
@@ -210,6 +214,9 @@ func (d *drill) auditExtras(ctx context.Context) error {
 
 // plantLoss has replay drop 110 writes, kills every worker before they can be read back, and waits for the report unasked.
 func (s *siege) plantLoss(ctx context.Context) error {
+	if os.Getenv("LOSS") == "" {
+		return nil
+	}
 	if s.latest.Load().Live == side.Target {
 		if _, err := s.awaitReady(ctx); err != nil {
 			return err

@@ -24,7 +24,7 @@ func TestWarmSessionsMeetTheFence(t *testing.T) {
 		CREATE FUNCTION pay(k bigint) RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN INSERT INTO flat VALUES (k, 1); END';
 		CREATE FUNCTION look() RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN RETURN (SELECT n FROM flat WHERE id = 0); END';`})
 	m.asAdmin("CREATE USER wide PASSWORD '" + pgtest.Password + "' IN ROLE pg_write_all_data", "GRANT SELECT ON ALL TABLES IN SCHEMA public TO wide", "GRANT pg_signal_backend TO "+pgtest.Migrator)
-	standby := m.pg.NewStandby(t, "standby", "max_connections = 300")
+	standby := m.pg.NewStandby(t, "standby", "max_connections = 300", "hot_standby_feedback = on", "wal_receiver_status_interval = 1s")
 	m.sourceURL += fmt.Sprintf("&tidemark_standbys=127.0.0.1:%d", standby.Port)
 	m.start()
 	m.settle()

@@ -21,6 +21,9 @@ func (s *Receiver) Apply(ctx context.Context, batch side.Batch) error {
 	if len(batch.Changes) == 0 && len(batch.With) == 0 && len(batch.Notes) == 0 {
 		return s.moveCursor(ctx, batch)
 	}
+	if hook.On("slow") {
+		time.Sleep(1500 * time.Millisecond)
+	}
 	if hook.On("lose") {
 		batch.Changes = slices.DeleteFunc(slices.Clone(batch.Changes), func(c side.Change) bool { return c.Table.Name == "x7" || c.Table.Name == "bulk0" })
 	}
