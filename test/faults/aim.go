@@ -35,7 +35,7 @@ func (s *siege) arm() {
 	if os.Getenv("SPOIL") != "" {
 		_ = os.WriteFile(hookFile("spoil"), nil, 0o600)
 	}
-	if os.Getenv("SLOW") != "" && s.latest.Load() == nil || os.Getenv("SLOW") != "" && s.latest.Load().Phase != api.Replicating {
+	if os.Getenv("SLOW") != "" {
 		_ = os.WriteFile(hookFile("slow"), nil, 0o600)
 	}
 	for part := range strings.SplitSeq(os.Getenv("AIM"), ";") {
@@ -120,15 +120,14 @@ func (s *siege) whileCopying(ctx context.Context) error {
 	fmt.Println("faults not made:", aims)
 	clear(aims)
 	_ = os.Remove(hookFile("slow"))
+	for point := range spread {
+		_ = os.Remove(hookFile("quota." + point))
+	}
 	if os.Getenv("SPOIL") != "" {
-		for point := range spread {
-			_ = os.Remove(hookFile("quota." + point))
-		}
 		if err := s.judgeSpoiled(ctx); err != nil {
 			return err
 		}
 	}
-	s.arm()
 	return s.quickRollbacks(ctx)
 }
 

@@ -395,4 +395,4 @@ func (s *siege) duringSwitch(ctx context.Context, to side.Role, begin, _ func(),
 	return s.suffer(ctx, f, phase, func() { s.hold(ctx, f, done, time.Second) }, s.recover)
 }
 
-func (s *siege) afterAbort(ctx context.Context) error { return retry.Sleep(ctx, time.Second) }
+func (s *siege) afterAbort(ctx context.Context) error { s.arm(); return retry.Sleep(ctx, time.Second) }
