@@ -49,6 +49,12 @@ func (s *siege) arm() {
 }
 
 func (s *siege) whileCopying(ctx context.Context) error {
+	if os.Getenv("AIM") == "" {
+		if err := s.whileCopyingBlindly(ctx); err != nil {
+			return err
+		}
+		return s.quickRollbacks(ctx)
+	}
 	s.asked = ""
 	for last := time.Now(); s.latest.Load().Phase != api.Replicating && s.latest.Load().Phase != api.Halted; time.Sleep(20 * time.Millisecond) {
 		if time.Since(last) > patience {

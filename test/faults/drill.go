@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -79,6 +80,9 @@ func (d *drill) run(ctx context.Context) error {
 // pace returns the lines of a migration file that make the copy take about so long, or longer if the throttle is on.
 func (d *drill) pace(seconds int64) string {
 	lines := fmt.Sprintf("max_rate: %d\n", (d.keys*5/2+130000)*load.RowBytes/seconds)
+	if os.Getenv("BIG") != "" {
+		lines = ""
+	}
 	if !d.throttle {
 		lines += "max_slowdown: off\n"
 	}

@@ -317,8 +317,8 @@ func (s *siege) sufferAWhile(ctx context.Context) error {
 
 func (s *siege) whileCopyingBlindly(ctx context.Context) error {
 	s.asked = ""
-	_, err := s.awaitStatus(ctx, "the copy", func(status api.Status) bool { return status.Copy.Fraction > 0.1 })
-	for faults := 0; err == nil && faults < 3 && (faults == 0 || s.latest.Load().Phase != api.Replicating); faults++ {
+	_, err := s.awaitStatus(ctx, "the copy", func(status api.Status) bool { return status.Copy.Fraction > 0.02 })
+	for faults := 0; err == nil && faults < 14 && (faults == 0 || s.latest.Load().Phase != api.Replicating); faults++ {
 		err = s.sufferAWhile(ctx)
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -48,13 +49,17 @@ func (l *Load) MakeExtras(ctx context.Context) error {
 		add(fmt.Sprint("x", i), smallRows)
 	}
 	for i := range bulks {
+		if i < 2 && os.Getenv("BIG") != "" {
+			add(fmt.Sprint("bulk", i), 1_100_000/int64(1+i/2))
+			continue
+		}
 		add(fmt.Sprint("bulk", i), bulkRows)
 	}
 	for i, rows := range tailRows {
 		add(fmt.Sprint("tail", i), rows)
 	}
 	for _, name := range []string{"bulk0", "bulk1", "tail0", "tail2"} {
-		fmt.Fprintf(&sql, "ALTER TABLE %s ALTER pad SET STORAGE EXTERNAL; UPDATE %[1]s SET pad = repeat(md5(id::text), 80) WHERE id <= 10 OR id %% 11 = 0;", name)
+		fmt.Fprintf(&sql, "ALTER TABLE %s ALTER pad SET STORAGE EXTERNAL; UPDATE %[1]s SET pad = repeat(md5(id::text), 80) WHERE id <= 10 OR id %% 11 = 0 AND id < 30000;", name)
 	}
 	if _, err := l.payers.app.postgres.pool.Exec(ctx, sql.String()); err != nil {
 		return err
@@ -100,7 +105,7 @@ func (l *Load) runExtras(ctx context.Context) {
 		table, k := fmt.Sprint("bulk", rand.IntN(bulks)), rand.Int64N(12)
 		outcome := history.Refused
 		if tx, err := l.payers.app.postgres.pool.Begin(c); err == nil {
-			if _, err = tx.Exec(c, fmt.Sprintf("UPDATE %s SET n = n + 1 WHERE id > 1000 AND id %% 12 = %d", table, k)); err == nil {
+			if _, err = tx.Exec(c, fmt.Sprintf("UPDATE %s SET n = n + 1 WHERE id BETWEEN 1001 AND 12000 AND id %% 12 = %d", table, k)); err == nil {
 				if err, outcome = tx.Commit(c), history.Done; err != nil {
 					outcome = history.Unknown
 				}
