@@ -26,13 +26,26 @@ func (f *fixture) updates(rows []record.Row) []side.Change {
 	return changes
 }
 
+// inserts are changes of rows that the source did not have before.
+func (f *fixture) inserts(rows []record.Row) []side.Change {
+	changes := f.puts(rows)
+	for i := range changes {
+		changes[i].Inserted = true
+	}
+	return changes
+}
+
 // groupsSent counts the groups that the shards have parsed, by an operator that nothing else uses.
-func (f *fixture) groupsSent() (count int64) {
+func (f *fixture) groupsSent() int64 {
+	return f.shardsCount("metrics", "operatorCounters", "expressions", "$indexOfArray")
+}
+
+func (f *fixture) shardsCount(counter ...string) (count int64) {
 	f.Helper()
 	for _, set := range f.cluster.Sets {
 		status, err := set.Members[0].Run(f.ctx, store.Doc("serverStatus", 1))
 		f.ok(err)
-		count += status.Lookup("metrics", "operatorCounters", "expressions", "$indexOfArray").AsInt64()
+		count += status.Lookup(counter...).AsInt64()
 	}
 	return count
 }
@@ -154,9 +167,54 @@ func groupsKeepToTheirShard(t *testing.T, c *mongotest.Cluster) {
 	f.wantDocuments(rows)
 }
 
-// BenchmarkGroups updates 400 rows of one shard in each batch, so many of them in each table. Only a row that existed joins a group.
-func BenchmarkGroups(b *testing.B) {
-	const batchRows, tableRows = 400, 2000
+func newRowsAreInserted(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c).copying().copied()
+	rows, start := manyAccounts(500, 1), f.head()
+	spanning, before := f.twoPhaseCommits(), f.shardsCount("opcounters", "insert")
+	f.replay(f.inserts(rows)...)
+	inserted := f.shardsCount("opcounters", "insert") - before
+	f.require(inserted >= 500 && f.twoPhaseCommits() == spanning, "%d inserts, and %d transactions that spanned shards", inserted, f.twoPhaseCommits()-spanning)
+	f.wantDocuments(rows)
+	f.require(len(f.changesSince(start)) == 0, "replay's inserts pass for another's")
+}
+
+// In the copy one new key holds a row and one a marker. Later a new row has another's unique value.
+func refusedInsertsBecomeUpserts(t *testing.T, c *mongotest.Cluster) {
+	table := accounts()
+	table.Indexes = []record.Index{{Name: "one_note", Columns: []int{2}, Unique: true}}
+	f := newFixture(t, c, table).copying()
+	before, after := manyAccounts(10, 1), manyAccounts(10, 2)
+	f.okay(f.side.Load(f.ctx, f.loadOf(before[3])))
+	f.ok(f.apply(f.delete(f.key(7))))
+	f.ok(f.apply(f.inserts(after)...))
+	f.okay(f.side.Load(f.ctx, f.loadOf(before...)))
+	f.copied().wantDocuments(after)
+
+	f.side = f.open() // Its collection is not resting.
+	f.wantRejected(f.apply(f.inserts([]record.Row{account(20, 1, "free"), account(21, 1, "note5")})...), f.key(21))
+	f.wantDocuments(after)
+}
+
+// BenchmarkNewRows adds 400 rows to one shard in each batch, four to each table. Only a row that the log calls new is inserted.
+func BenchmarkNewRows(b *testing.B) {
+	f, next := groupsFixture(b), groupsTableRows
+	for _, inserted := range []bool{false, true, false, true} {
+		b.Run(fmt.Sprintf("inserted=%t", inserted), func(b *testing.B) {
+			changes := make([]side.Change, b.N)
+			for i := range changes {
+				f.table, next = f.config.Tables[i/4%len(f.config.Tables)], next+1
+				changes[i] = f.put(benchRow(next, 1, 250))
+				changes[i].Inserted = inserted
+			}
+			f.measure(b, func() { f.benchReplay(changes, groupsBatchRows) })
+		})
+	}
+}
+
+const groupsBatchRows, groupsTableRows = 400, 2000
+
+// groupsFixture has 100 copied tables on one shard.
+func groupsFixture(b *testing.B) *fixture {
 	var tables []*record.Table
 	for i := range 100 {
 		tables = append(tables, accounts())
@@ -164,10 +222,15 @@ func BenchmarkGroups(b *testing.B) {
 	}
 	f := newFixture(b, mongotest.New(b, mongotest.Options{Shards: 1, CacheGiB: 2}), tables...).copying()
 	for _, f.table = range f.config.Tables {
-		f.benchLoad(tableRows, 250)()
+		f.benchLoad(groupsTableRows, 250)()
 	}
-	f.copied()
-	version := 0
+	return f.copied()
+}
+
+// BenchmarkGroups updates 400 rows of one shard in each batch, so many of them in each table. Only a row that existed joins a group.
+func BenchmarkGroups(b *testing.B) {
+	f := groupsFixture(b)
+	tables, version := f.config.Tables, 0
 	for _, each := range []int{4, 8, 16, 50} {
 		for _, grouped := range []bool{false, true, false, true} {
 			b.Run(fmt.Sprintf("rows=%d/grouped=%t", each, grouped), func(b *testing.B) {
@@ -175,10 +238,10 @@ func BenchmarkGroups(b *testing.B) {
 				changes := make([]side.Change, b.N)
 				for i := range changes {
 					f.table = f.config.Tables[i/each%len(tables)]
-					changes[i] = f.put(benchRow((i/each/len(tables)*each+i%each)*7%tableRows, version, 250))
+					changes[i] = f.put(benchRow((i/each/len(tables)*each+i%each)*7%groupsTableRows, version, 250))
 					changes[i].Existed = grouped
 				}
-				f.measure(b, func() { f.benchReplay(changes, batchRows) })
+				f.measure(b, func() { f.benchReplay(changes, groupsBatchRows) })
 			})
 		}
 	}

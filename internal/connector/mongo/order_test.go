@@ -25,6 +25,8 @@ func TestOrderAcrossShards(t *testing.T) {
 	t.Run("ShortGroupsBecomeUpserts", func(t *testing.T) { shortGroupsBecomeUpserts(t, c) })
 	t.Run("RefusedGroupsNameTheRow", func(t *testing.T) { refusedGroupsNameTheRow(t, c) })
 	t.Run("GroupsKeepToTheirShard", func(t *testing.T) { groupsKeepToTheirShard(t, c) })
+	t.Run("NewRowsAreInserted", func(t *testing.T) { newRowsAreInserted(t, c) })
+	t.Run("RefusedInsertsBecomeUpserts", func(t *testing.T) { refusedInsertsBecomeUpserts(t, c) })
 	t.Run("ALookupPast16MiBMissesOnlyWhatFollowsInTheLog", func(t *testing.T) { largeLookupMissesOnlyWhatFollows(t, c) })
 }
 

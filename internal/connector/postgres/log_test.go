@@ -213,3 +213,13 @@ func TestRowLargerThanTheBufferIsWhole(t *testing.T) {
 	f.exec("UPDATE acct SET note = repeat('w', 20000000) WHERE id = 1")
 	f.same("copy and log", f.replay(copied, "acct", f.changes(f.start)), f.scan("acct"))
 }
+
+func TestLogTellsNewRowsFromOthers(t *testing.T) {
+	f := parallel(t, acct)
+	f.exec("INSERT INTO acct (id, bal) VALUES (5000, 1); UPDATE acct SET bal = 2 WHERE id = 5000; UPDATE acct SET id = 5001 WHERE id = 5000")
+	var inserted []bool
+	for _, change := range f.changes(f.start) {
+		inserted = append(inserted, change.Inserted)
+	}
+	f.require(slices.Equal(inserted, []bool{true, false, false, false}), "an insert, an update and the halves of a change of key are new: %v", inserted)
+}

@@ -95,7 +95,7 @@ type Change struct {
 	Anew bool
 	// Existed says that the key had a row before the change, if the log tells. An Auditor notes a Miss if it finds none.
 	Existed bool
-	// Inserted says that it had none, if the log tells. Only a target's log need.
+	// Inserted says that it had none, if the log tells. A target's log must, and a source's saves MongoDB a search.
 	Inserted bool
 	// Repair says that a comparison has brought the change, and not the log.
 	Repair bool

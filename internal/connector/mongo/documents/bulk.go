@@ -52,8 +52,8 @@ func (c *Collection) fault(key record.Key, err error) *Fault {
 type Bulk struct {
 	// AnyOrder says that different keys may change places even where their values could collide.
 	AnyOrder bool
-	// Grouped lets the rows of PutAgain and Replace share updates, on a sharded cluster. Send may then give ErrGroupRefused.
-	Grouped bool
+	// Hopeful lets the rows of PutAgain and Replace share updates on a sharded cluster, and those of PutNew be inserted. Send may then give ErrHopeFailed.
+	Hopeful bool
 	// Singly sends each write in a command of its own. See WantsSingly.
 	Singly bool
 	// Resharded has, by collection, the fields of a shard key that was not planned. It is for Put, PutOver and Delete.
@@ -78,6 +78,8 @@ type bulkWrite struct {
 	expected bool
 	// again marks an upsert of a whole row whose key may well hold a document.
 	again bool
+	// hoped marks an insert that stands in for an upsert.
+	hoped bool
 	// vacant marks an insert whose _id no read has found on any shard, or is deleted first.
 	vacant bool
 }

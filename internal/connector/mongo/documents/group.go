@@ -20,13 +20,25 @@ const (
 	leastGrouped = 32
 	// groupBytes bounds a group, and groupedRowBytes each of its rows.
 	groupBytes, groupedRowBytes = 1 << 20, 32 << 10
-	// groupRest is how long a collection goes without groups after one has failed or fallen short.
+	// groupRest is how long a collection goes without groups and inserts after one has failed or fallen short.
 	groupRest = 2 * time.Second
 )
 
-// ErrGroupRefused says that MongoDB refused one of a group's rows, and did not say which.
-// That ends the transaction. One without groups names the row.
-var ErrGroupRefused = errors.New("MongoDB refused an update of several rows")
+// ErrHopeFailed says that MongoDB refused one of a group's rows without saying which, or an insert where an upsert may do.
+// That ends the transaction. One that is not Hopeful goes through, or names the row.
+var ErrHopeFailed = errors.New("MongoDB refused a cheaper form of some writes")
+
+// PutNew is Put of a row that the source did not have before. An insert costs a shard half of what an upsert does.
+func (b *Bulk) PutNew(c *Collection, key record.Key, row record.Row) {
+	if _, foreign := key.Foreign(); foreign || !b.Hopeful || b.looseKey(c) != nil || !c.takesGroups(time.Now()) {
+		b.Put(c, key, row)
+		return
+	}
+	b.add("insert", c, key, func() {
+		b.field(c, key, "document", func(dst []byte) ([]byte, error) { return c.appendDocument(dst, row) })
+	})
+	b.writes[len(b.writes)-1].hoped = true
+}
 
 // PutAgain is Put of a row that the source had before, though the key may not hold it yet.
 func (b *Bulk) PutAgain(c *Collection, key record.Key, row record.Row) {
@@ -139,7 +151,7 @@ func runGroups(ctx context.Context, buffer []byte, updates []bulkWrite) (found [
 	return found, nil
 }
 
-// groupError gives ErrGroupRefused for a failure that single writes might avoid or explain.
+// groupError gives ErrHopeFailed for a failure that single writes might avoid or explain.
 func groupError(err error, updates []bulkWrite) error {
 	failure := asWriteError(err)
 	if (failure == nil || failure.code == codeWriteConflict) && !WantsSingly(err) {
@@ -148,7 +160,7 @@ func groupError(err error, updates []bulkWrite) error {
 	if failure != nil && failure.index >= 0 && failure.index < len(updates) {
 		updates[failure.index].collection.restGroups()
 	}
-	return ErrGroupRefused
+	return ErrHopeFailed
 }
 
 // appendGroup appends the fields of the update that gives each document the one at its id's place in a list.

@@ -36,7 +36,7 @@ func (b *Bulk) Send(ctx context.Context, sharded bool) error {
 	if err == nil {
 		err = b.sendWrites(ctx, ordered, true)
 	}
-	if err == nil && b.Grouped {
+	if err == nil && b.Hopeful {
 		free, err = b.sendGroups(ctx, free)
 	}
 	if err == nil {
@@ -95,7 +95,9 @@ func (b *Bulk) sendWrites(ctx context.Context, writes []bulkWrite, ordered bool)
 			size += writes[n].size()
 		}
 		err := send(ctx, make([]byte, 0, size+32*n+256), b.buffer, writes[:n], ordered)
-		if i, ok := blamed(err, n); ok {
+		if err != nil && slices.ContainsFunc(writes[:n], func(w bulkWrite) bool { return w.hoped }) {
+			return groupError(err, writes[:n])
+		} else if i, ok := blamed(err, n); ok {
 			return writes[i].fault(asWriteError(err))
 		} else if err != nil {
 			return err

@@ -74,7 +74,7 @@ func lastKeyFirst(changes []side.Change) []side.Change {
 
 // ApplyUnder vacates the tables that it is asked to, so that only the final values of their rows can collide.
 func (s *Receiver) ApplyUnder(outside context.Context, batch side.Batch, vacate func(*store.Collection) bool) error {
-	moves, lost, grouped := batch.Moves(), losses{began: time.Now()}, true
+	moves, lost, hopeful := batch.Moves(), losses{began: time.Now()}, true
 	var noted []note
 	err := s.Run(outside, store.Guarded{
 		AtHome: slices.ContainsFunc(moves, func(m side.Move) bool { return s.Guards.Lane(m.Lane).AtHome() }),
@@ -90,9 +90,9 @@ func (s *Receiver) ApplyUnder(outside context.Context, batch side.Batch, vacate 
 			}
 			plan := replayPlan{side: s, gates: v.Gates, held: map[*store.Collection]map[string]documents.Holding{}, marked: map[*store.Collection][]record.Key{}}
 			plan.writes.AnyOrder = !slices.ContainsFunc(batch.Changes, func(c side.Change) bool { return keepsLogOrder(c.Table) })
-			plan.writes.Grouped = grouped
-			if err := plan.send(ctx, changes, vacate); errors.Is(err, documents.ErrGroupRefused) {
-				grouped = false
+			plan.writes.Hopeful = hopeful
+			if err := plan.send(ctx, changes, vacate); errors.Is(err, documents.ErrHopeFailed) {
+				hopeful = false
 				return store.ErrConflict // for another try
 			} else if err != nil {
 				if store.Transient(err) {
@@ -190,7 +190,7 @@ func (p *replayPlan) send(ctx context.Context, changes []side.Change, vacate fun
 		if err := p.writes.Send(ctx, p.side.Sharded()); err != nil {
 			return err
 		}
-		p.writes, changes = documents.Bulk{AnyOrder: p.writes.AnyOrder, Grouped: p.writes.Grouped}, changes[count:]
+		p.writes, changes = documents.Bulk{AnyOrder: p.writes.AnyOrder, Hopeful: p.writes.Hopeful}, changes[count:]
 	}
 	return nil
 }
@@ -207,14 +207,14 @@ func (p *replayPlan) add(c *store.Collection, change side.Change) {
 	case !isPartial(change) && change.Existed && p.gates[c.Table.Name].Clean():
 		p.writes.Replace(c.Collection, key, change.Row)
 	case !isPartial(change):
-		p.put(c, key, change.Row, change.Existed)
+		p.put(c, change)
 	case held == nil || exists && !old.Marked:
 		p.writes.Patch(c.Collection, key, change.Row)
 	case old.Stub != nil:
 		if merged := record.Merge(old.Stub, change.Row); merged.Partial() {
 			p.mark(c, key, merged)
 		} else {
-			p.put(c, key, merged, false)
+			p.put(c, side.Change{Key: key, Row: merged})
 		}
 	case !exists && p.marks(c, key):
 		p.mark(c, key, change.Row)
@@ -227,14 +227,17 @@ func (p *replayPlan) marks(c *store.Collection, key record.Key) bool {
 	return !foreign && p.gates[c.Table.Name].Marking()
 }
 
-func (p *replayPlan) put(c *store.Collection, key record.Key, row record.Row, again bool) {
-	if again {
-		p.writes.PutAgain(c.Collection, key, row)
-	} else {
-		p.writes.Put(c.Collection, key, row)
+func (p *replayPlan) put(c *store.Collection, change side.Change) {
+	switch {
+	case change.Existed:
+		p.writes.PutAgain(c.Collection, change.Key, change.Row)
+	case change.Inserted && !change.Anew && !c.Table.Embeds(): // An embedded row's change may have brought its root early.
+		p.writes.PutNew(c.Collection, change.Key, change.Row)
+	default:
+		p.writes.Put(c.Collection, change.Key, change.Row)
 	}
 	if held := p.held[c]; held != nil {
-		held[string(key)] = documents.Holding{}
+		held[string(change.Key)] = documents.Holding{}
 	}
 }
 

@@ -259,7 +259,7 @@ func (d *decoder) emitRow(l *layout, updated bool, sizeBytes int) error {
 	if moved && partial && l.root == nil || slices.Contains(l.sources, notLogged) {
 		d.batch.incomplete = append(d.batch.incomplete, len(d.batch.Changes))
 	}
-	d.emit(l, side.Change{Kind: side.Put, Table: l.table, Key: key, Row: row, Position: d.txn.at, Existed: updated && !moved})
+	d.emit(l, side.Change{Kind: side.Put, Table: l.table, Key: key, Row: row, Position: d.txn.at, Existed: updated && !moved, Inserted: !updated && l.root == nil})
 	return nil
 }
 
