@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
-	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -22,17 +21,9 @@ func (s *Keeper) keepBypass(ctx context.Context, st *store.State) error {
 	if !st.Served && !st.Bypass || st.Step != side.Standby {
 		return nil
 	}
-	listing, err := call.ListOnce(ctx, s.DB)
+	catalog, err := s.shaper.Catalog(ctx)
 	if err != nil {
 		return err
-	}
-	catalog := map[string]store.CatalogEntry{}
-	for _, listed := range listing {
-		var entry store.CatalogEntry
-		if options, ok := listed.Options.DocumentOK(); ok {
-			entry.Options.Validator, _ = options.Lookup("validator").DocumentOK()
-		}
-		catalog[listed.Name] = entry
 	}
 	return s.noteBypass(ctx, st, catalog)
 }

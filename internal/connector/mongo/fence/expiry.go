@@ -53,7 +53,7 @@ func (s *Keeper) ExpiryWarnings(ctx context.Context) (warnings []side.Problem, e
 // expiring lists a database's TTL indexes, and the collections that expire by themselves.
 func (s *Keeper) expiring(ctx context.Context, database string) (found []string, err error) {
 	db := s.Client.Database(database)
-	listing, err := call.List(ctx, db)
+	listing, err := call.Describe(ctx, db, store.Doc())
 	if err != nil {
 		return nil, err
 	}
