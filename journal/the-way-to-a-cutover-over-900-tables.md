@@ -92,7 +92,7 @@ Updates' p99 stays at 59 ms or more after the copy and the sweep, so bulk work a
 
 ## What it costs, and what went wrong
 
-- Each early sweep starts the lanes again. On eight shards with a standby, that gave 3 to 4 s of lag each time. Lanes that took up new orders without reopening the log would end that.
+- Each early sweep started the lanes again. On eight shards with a standby, that gave 3 to 4 s of lag each time. They now [take up its orders as they run](new-orders-for-running-lanes.md).
 - An abort had to remove 900 validators, which took minutes on that cluster. A quiet table's copy is now shelved with its validator.
 - A change of plan in mid-copy makes all the remaining collections before it goes on. At first it also removed the copy's zones, and failed on an error code that no test had met.
 - Without the rights for zones, no table counts as small, and `start` still makes every collection.

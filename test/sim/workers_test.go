@@ -17,11 +17,17 @@ import (
 func calmCrowd(t *testing.T, script func(*operator)) { calmCrowdOf(t, crowded(1), script) }
 
 func calmCrowdOf(t *testing.T, s settings, script func(*operator)) {
+	calmCrowdAfter(t, s, func(*operator) {}, script)
+}
+
+// calmCrowdAfter also plays a prelude, before the start.
+func calmCrowdAfter(t *testing.T, s settings, prelude, script func(*operator)) {
 	source := s.options[side.Source]
 	source.Gap, source.BatchChanges = 0, 0
 	s.options[side.Source], s.bytesPerSecond, s.retainedBytes, s.oneLoss = source, 0, 0, false
 	w := playScript(t, 1, s, func(o *operator) {
 		o.sleep(time.Second)
+		prelude(o)
 		o.start()
 		o.insist("get ready", o.tend)
 		script(o)
@@ -172,6 +178,26 @@ func TestAShardThatIsSilentForSecondsDelaysASwitchAndDoesNotStopIt(t *testing.T)
 		}))
 		if _, err := command(o, api.Switch, api.SwitchRequest{To: side.Target}); err != nil {
 			t.Errorf("the cutover failed: %v", err)
+		}
+	})
+}
+
+func TestReplayGoesOnFromTheCopyIntoTheSweepWithoutOpeningItsLogAgain(t *testing.T) {
+	var copying atomic.Bool
+	var opened atomic.Int64
+	s := crowded(1)
+	s.workers = 1 // so that no feed changes hands
+	calmCrowdAfter(t, s, func(o *operator) {
+		o.ambush.Store(new(func(m message) {
+			if m.method == "Load" {
+				copying.Store(true)
+			} else if m.method == "OpenLog" && m.to == "source" && copying.Load() {
+				opened.Add(1)
+			}
+		}))
+	}, func(o *operator) {
+		if o.ambush.Store(nil); !copying.Load() || opened.Load() > 0 {
+			t.Errorf("there was a copy: %v; from its first load until ready, the source's log was opened %d times", copying.Load(), opened.Load())
 		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/core/plan"
@@ -19,6 +20,9 @@ import (
 // idleGap is the least time between moves for batches with no changes. Each move is in the log, and makes another such batch.
 // In a lull they are held back until one is wanted.
 const idleGap = 100 * time.Millisecond
+
+// So many batches may gather during one move, and the next then covers them all. A move for each would tie replay's rate to the time of a commit.
+const batchesAhead = 3
 
 var errWentBack = errors.New("the bookmark is not where this reader left it, so the log is opened and checked again")
 
@@ -68,7 +72,7 @@ func Open(ctx context.Context, live side.Side, request side.LogRequest, stored s
 	if err != nil {
 		return nil, err
 	}
-	l := &log{Log: inner, keeper: keeper, mark: mark, lull: request.Lull, ahead: make(chan side.LogBatch)}
+	l := &log{Log: inner, keeper: keeper, mark: mark, lull: request.Lull, ahead: make(chan side.LogBatch, batchesAhead)}
 	// An idle lane commits where it stands, which at first is a place that no reader gave it.
 	if err := l.cover(ctx, stored.Commit); err != nil {
 		inner.Close()
@@ -88,6 +92,8 @@ type log struct {
 	lull   *side.Lull
 
 	ahead chan side.LogBatch
+	// read is the commit that covers every batch which has been read.
+	read atomic.Uint64
 	// failure is set before ahead is closed.
 	failure error
 	stop    context.CancelFunc
@@ -101,6 +107,7 @@ func (l *log) readAhead(ctx context.Context) {
 		if batch, l.failure = l.Log.Next(ctx); l.failure != nil {
 			return
 		}
+		l.read.Store(max(l.read.Load(), reachOf(batch)))
 		select {
 		case l.ahead <- batch:
 		case <-ctx.Done():
@@ -141,14 +148,21 @@ func (l *log) Next(ctx context.Context) (side.LogBatch, error) {
 	if err != nil {
 		return side.LogBatch{}, err
 	}
+	if reachOf(batch) > l.mark {
+		if err := l.cover(ctx, l.read.Load()); err != nil {
+			return side.LogBatch{}, err
+		}
+	}
+	return batch, nil
+}
+
+// reachOf returns the commit that covers a batch.
+func reachOf(batch side.LogBatch) uint64 {
 	end := batch.Through
 	if len(batch.Changes) > 0 {
 		end = side.Later(end, batch.Changes[len(batch.Changes)-1].Position)
 	}
-	if err := l.cover(ctx, max(end.Commit, batch.Seen)); err != nil {
-		return side.LogBatch{}, err
-	}
-	return batch, nil
+	return max(end.Commit, batch.Seen)
 }
 
 func (l *log) cover(ctx context.Context, commit uint64) error {

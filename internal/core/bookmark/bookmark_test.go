@@ -16,6 +16,7 @@ type restless struct {
 	side.Store
 	head, moves atomic.Uint64
 	changed     atomic.Bool
+	busy        bool
 }
 
 func (r *restless) OpenLog(context.Context, side.LogRequest) (side.Log, error) { return r, nil }
@@ -30,7 +31,7 @@ func (r *restless) MoveBookmark(context.Context, uint64, uint64) (bool, error) {
 
 func (r *restless) Next(ctx context.Context) (batch side.LogBatch, _ error) {
 	time.Sleep(10 * time.Millisecond)
-	if batch.Through = side.EndOf(r.head.Add(1)); r.changed.Swap(false) {
+	if batch.Through = side.EndOf(r.head.Add(1)); r.changed.Swap(false) || r.busy {
 		batch.Changes = []side.Change{{Position: batch.Through}}
 	}
 	return batch, ctx.Err()
@@ -78,4 +79,39 @@ func TestInALullTheBookmarkMovesOnlyWhenThatIsWanted(t *testing.T) {
 			})
 		})
 	}
+}
+
+// backlogged is a live side whose log has a batch of changes every 10 ms, and whose moves take 40.
+type backlogged struct {
+	restless
+	mark atomic.Uint64
+}
+
+func (b *backlogged) MoveBookmark(_ context.Context, _, to uint64) (bool, error) {
+	time.Sleep(40 * time.Millisecond)
+	b.moves.Add(1)
+	b.mark.Store(to)
+	return true, nil
+}
+
+func TestOneMoveCoversTheBatchesThatGatheredDuringTheLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const batches = 1000
+		live := new(backlogged)
+		live.busy = true
+		log, err := bookmark.Open(t.Context(), side.Side{Store: live, As: &side.Capabilities{Bookmarker: live}}, side.LogRequest{Lull: new(side.Lull)}, side.Position{}, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer log.Close()
+		for commit := uint64(1); commit <= batches; commit++ {
+			batch, err := log.Next(t.Context())
+			if mark := live.mark.Load(); err != nil || batch.Through.Commit != commit || mark < commit || mark > live.head.Load() {
+				t.Fatalf("batch %d ends at %v, with the bookmark at %d: %v", commit, batch.Through, mark, err)
+			}
+		}
+		if moves := live.moves.Load(); moves > batches/2 {
+			t.Errorf("%d batches took %d moves", batches, moves)
+		}
+	})
 }

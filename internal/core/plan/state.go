@@ -57,8 +57,10 @@ type State struct {
 	// Generation rises whenever lanes must act differently. A lane stamps it on
 	// its cursor, which shuts out every owner that has yet to hear of it.
 	Generation uint64 `json:"generation"`
-	Jobs       []Job  `json:"jobs,omitempty"`
-	LastJob    uint64 `json:"last_job"`
+	// Settling is the latest generation that differs from the one before it only in that some tables are no longer unsettled.
+	Settling uint64 `json:"settling,omitempty"`
+	Jobs     []Job  `json:"jobs,omitempty"`
+	LastJob  uint64 `json:"last_job"`
 	// Tables has an entry for each table that has been halted or copied again.
 	Tables map[string]TableState `json:"tables,omitempty"`
 	// Halt says why the whole migration has stopped.
@@ -196,6 +198,11 @@ func (s *State) Unsettled() func(table string) bool {
 	return func(table string) bool {
 		return unsettled[table] || slices.ContainsFunc(whole, func(j Job) bool { return !j.leavesOut(table) })
 	}
+}
+
+// OnlySettles reports whether lanes that run under an earlier state can take up this one's generation without starting again.
+func (s *State) OnlySettles(earlier *State) bool {
+	return s.Migration == earlier.Migration && s.Generation == earlier.Generation+1 && s.Settling == s.Generation
 }
 
 // Covers reports whether a job has a table. A job's tables are pinned when it is

@@ -66,8 +66,9 @@ func without(writes []side.Change, named func(*record.Table, record.Key) bool) (
 func (by party) commit(ctx context.Context, writes []side.Change, through side.Position) error {
 	lanes := by.lanes
 	first, moves := lanes[0], make([]side.Move, len(lanes))
+	generation := first.feed.Orders.generation()
 	for i, l := range lanes {
-		moves[i] = side.Move{Lane: l.id, From: l.cursor, To: side.Cursor{Generation: l.feed.State.Generation, Position: through, Batches: l.cursor.Batches + 1}}
+		moves[i] = side.Move{Lane: l.id, From: l.cursor, To: side.Cursor{Generation: generation, Position: through, Batches: l.cursor.Batches + 1}}
 		moves[i].To.Seen = max(l.cursor.Seen, l.ahead, l.feed.seen.Load())
 		if l.feed.Direction.Live.As.Bookmarker != nil {
 			moves[i].To.Batches |= side.Bookmarked

@@ -56,6 +56,8 @@ type Config struct {
 	Direction plan.Direction
 	Feed      plan.Feed
 	State     *plan.State
+	// Orders, if set, may be later than State.
+	Orders *Orders
 	// Checkpoints and Followers have an entry for each of the feed's lanes.
 	Checkpoints []plan.Checkpoint
 	Followers   []Follower
@@ -91,6 +93,9 @@ type Feed struct {
 // NewFeed returns a feed that can be run once.
 func NewFeed(config Config) *Feed {
 	f := &Feed{Config: config, eased: chansync.NewSignal(), spill: newSpill()}
+	if f.Orders == nil {
+		f.Orders = NewOrders(config.State)
+	}
 	layout := config.Direction.Standby.Layout()
 	for i, id := range config.Direction.Lanes(config.Feed) {
 		if i == 0 || layout.PartOf(id.Index) != layout.PartOf(id.Index-1) {

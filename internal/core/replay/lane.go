@@ -110,7 +110,7 @@ func (l *lane) run(ctx context.Context) error {
 // due returns the time until the next batch.
 func (l *lane) due() time.Duration {
 	switch {
-	case l.part.meeting.Load() != nil:
+	case l.part.meeting.Load() != nil || l.cursor.Generation < l.feed.Orders.generation():
 		return 0
 	case l.queue.empty():
 		return idleInterval - time.Since(l.committed)
@@ -149,7 +149,7 @@ func (l *lane) stored(ctx context.Context) (side.Cursor, error) {
 	}
 	stored, ok := cursors[l.id]
 	switch {
-	case stored.Generation > l.feed.State.Generation:
+	case stored.Generation > l.feed.Orders.generation():
 		return stored, ErrContested
 	case !ok:
 		return stored, fmt.Errorf("%w: it no longer has the position of replay's lane %d", side.ErrLostData, l.id.Index)

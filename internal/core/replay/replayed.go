@@ -10,7 +10,7 @@ import (
 
 // Replayed serves as side.LogRequest.Replayed for the log that the feed runs.
 func (f *Feed) Replayed(ctx context.Context, through side.Position, request side.LookupRequest) ([]side.Entry, []side.Position, error) {
-	if f.State.Unsettled()(request.Table.Name) {
+	if f.Orders.Unsettled(request.Table.Name) {
 		return nil, nil, nil
 	}
 	if err := f.await(ctx, through); err != nil {

@@ -27,12 +27,13 @@ const (
 	lullSampleInterval = 3750 * time.Millisecond
 )
 
-// feed runs one feed under one generation.
+// feed runs one feed under one generation, and under those after it that only settle tables.
 type feed struct {
 	routine
 	id               plan.Feed
 	scope            *scope
 	state            *plan.State
+	orders           *replay.Orders
 	counts           *replay.Counts
 	hot              *sketch
 	copying          *atomic.Bool
@@ -69,7 +70,7 @@ func (w *worker) obeyFeeds(ctx context.Context, orders []api.FeedOrder) {
 		f := w.feeds[order.Feed]
 		if f == nil {
 			f = &feed{id: order.Feed, scope: w.scope, state: w.state, counts: &w.counts, hot: &w.hot, copying: &w.copying, checkpoints: order.Lanes, earlierEdge: order.EarlierEdge}
-			w.feeds[order.Feed] = f
+			w.feeds[order.Feed], f.orders = f, replay.NewOrders(w.state)
 			f.reached, f.outlast = f.slowest(), f.outlaster(ctx, w)
 			f.edge.Store(order.Edge)
 			f.start(ctx, w, f.id.Name(f.state.Live), f.run)
@@ -77,6 +78,24 @@ func (w *worker) obeyFeeds(ctx context.Context, orders []api.FeedOrder) {
 		f.edge.Store(order.Edge)
 		f.release(order.Release)
 		f.press(order.Pressed)
+	}
+}
+
+// settleFeeds has the lanes go on under a state that OnlySettles their last, since opening the log again costs seconds of lag.
+// A watch starts again. No cursor shows when it took up the orders, so what it has passed under the old ones must not count.
+func (w *worker) settleFeeds(state *plan.State) {
+	for id, f := range w.feeds {
+		if id.Watch {
+			f.stop()
+			delete(w.feeds, id)
+			continue
+		}
+		f.orders.Follow(state)
+		f.mu.Lock()
+		if f.lanes != nil {
+			f.lanes.Stamp()
+		}
+		f.mu.Unlock()
 	}
 }
 
@@ -185,13 +204,12 @@ func (f *feed) prepare() (request side.LogRequest, read func(context.Context, si
 	}
 	checker.Convict = f.convict
 	config := replay.Config{
-		Direction: checker.Direction, Feed: f.id, State: f.state, Checkpoints: slices.Clone(f.checkpoints),
+		Direction: checker.Direction, Feed: f.id, State: f.state, Orders: f.orders, Checkpoints: slices.Clone(f.checkpoints),
 		Accuse: checker.Accuse, Lag: &f.lag, Counts: f.counts, Copying: f.copying, Outlast: f.outlast,
 	}
-	unsettled := f.state.Unsettled()
 	f.followers = nil
 	for _, checkpoint := range f.checkpoints {
-		follower := verify.NewFollower(checker, f.id.Stream, replay.BatchBytes(len(f.checkpoints)), checkpoint.Proven, unsettled)
+		follower := verify.NewFollower(checker, f.id.Stream, replay.BatchBytes(len(f.checkpoints)), checkpoint.Proven, f.orders.Unsettled)
 		f.followers, config.Followers = append(f.followers, follower), append(config.Followers, sampled{follower, f.hot})
 	}
 	f.lanes = replay.NewFeed(config)

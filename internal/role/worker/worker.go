@@ -161,7 +161,9 @@ func (w *worker) obey(ctx context.Context, orders api.Orders) {
 		return
 	}
 	if orders.State != nil {
-		if orders.State.Migration != w.state.Migration || orders.State.Generation != w.state.Generation {
+		if orders.State.OnlySettles(w.state) {
+			w.settleFeeds(orders.State)
+		} else if orders.State.Migration != w.state.Migration || orders.State.Generation != w.state.Generation {
 			w.obeyFeeds(ctx, nil)
 		}
 		w.state, w.revision = orders.State, orders.StateRevision

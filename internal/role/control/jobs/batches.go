@@ -58,7 +58,7 @@ func hold(tasks []plan.Task, tables []*record.Table) {
 	}
 }
 
-// aheadShares are how far through the batches each early sweep reaches. Each starts the lanes again.
+// aheadShares are how far through the batches each early sweep reaches.
 var aheadShares = []float64{0.45, 0.8}
 
 // copyInBatches returns once every one of the tables may be loaded.

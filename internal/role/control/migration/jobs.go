@@ -103,8 +103,10 @@ func (e JobDone) apply(c *Change) error {
 		c.bringOver(plan.Job{Shards: job.Shards, Spare: job.Spare})
 	case plan.Edit:
 		c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: job.Tables, Repair: c.Live == side.Source, Only: job.Only})
-	case plan.Copy, plan.Rewatch:
-		c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: job.Tables, Without: job.Without, AfterCopy: job.Kind == plan.Copy && job.Shards == nil})
+	case plan.Copy:
+		c.addSweepAfter(job, plan.Job{Kind: plan.Sweep, Tables: job.Tables, Without: job.Without, AfterCopy: job.Shards == nil})
+	case plan.Rewatch:
+		c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: job.Tables, Without: job.Without})
 	}
 	if len(job.LateEdits) > 0 {
 		c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: slices.Sorted(maps.Keys(job.LateEdits)), Repair: c.Live == side.Source})
@@ -135,8 +137,16 @@ func (e TablesCopied) apply(c *Change) error {
 		return errNoChange
 	}
 	job.Without = slices.Sorted(slices.Values(slices.Concat(job.Without, tables)))
-	c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: tables, AfterCopy: true})
+	c.addSweepAfter(*job, plan.Job{Kind: plan.Sweep, Tables: tables, AfterCopy: true})
 	return nil
+}
+
+// addSweepAfter queues the sweep of tables that a copy is done with. The lanes then have to read those back,
+// and do all else as before, unless they have been applying skipped deletions for the copy.
+func (c *Change) addSweepAfter(copied, sweep plan.Job) {
+	if c.addJobForNewOrders(sweep); len(copied.Spare) == 0 {
+		c.Settling = c.Generation
+	}
 }
 
 // SweepAsked queues a sweep in place of any that an earlier request asked for.

@@ -147,10 +147,15 @@ func TestTablesThatAreCopiedAheadAreSweptOnceAndSettled(t *testing.T) {
 	s.ignores(migration.TablesCopied{ID: 3, Tables: []string{"c"}})
 	s.want(s.jobs("a", "b", "c", "edited"), "2 copy b edited, 3 sweep c, 4 sweep a")
 	s.want(s.Jobs[1].Generation, generation+1) // under which the lanes read it back
+	after := func(generation uint64) bool {
+		return s.OnlySettles(&plan.State{Migration: s.Migration, Generation: generation})
+	}
+	s.want([]bool{after(generation), after(generation + 1)}, []bool{false, true}) // A worker that has missed one cannot tell what that was.
 	unsettled := s.Unsettled()
 	s.want([]bool{unsettled("a"), unsettled("b"), unsettled("c"), unsettled("edited")}, []bool{false, true, false, true})
 
 	s.then(migration.SweepAsked{Request: "r"}) // The copy's own sweep no longer has every table.
 	s.then(migration.JobDone{ID: 5}, migration.JobDone{ID: 2, Generation: s.Jobs[0].Generation})
 	s.want(s.jobs("a", "b", "c", "edited"), "3 sweep c, 4 sweep a, 6 sweep b edited, 7 sweep edited")
+	s.want(after(s.Generation-2), false)
 }
