@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -20,7 +21,7 @@ const (
 
 // quietTables returns the indexes of the tables that need only one lane on each shard, busiest first.
 func quietTables(tables []*record.Table, sizes []side.Size) (quiet []int) {
-	if len(tables) < ManyTables {
+	if knob.On("noquiet") || len(tables) < ManyTables {
 		return nil
 	}
 	var all side.Size

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -62,9 +63,9 @@ func (s *spacing) note(writes []side.Change) {
 func (s *spacing) gap() time.Duration {
 	haste, asked := plan.Haste(s.haste.Load()), s.asked.Load()
 	switch {
-	case s.tables < manyTables || haste == plan.SwitchWaits:
+	case knob.On("nospace") || s.tables < manyTables || haste == plan.SwitchWaits:
 		return 0
-	case haste == plan.TaskWaits || asked != nil && time.Since(*asked) < awaitedTime:
+	case knob.On("gap100") || haste == plan.TaskWaits || asked != nil && time.Since(*asked) < awaitedTime:
 		return shortestGap
 	}
 	gap := shortestGap

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidemark/tidemark/internal/base/chansync"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -152,10 +153,13 @@ func (w *Watch) readBack(ctx context.Context) error {
 // a lookup for each of its tables, so batches are joined until there are enough keys to fill those.
 func joinByTable(due []unreadKeys) (keys []belief, n int) {
 	tables := map[string]bool{}
-	for ; n == 0 || n < len(due) && len(keys) < lookupKeys*len(tables); n++ {
+	for ; n == 0 || !knob.On("nojoin") && n < len(due) && len(keys) < lookupKeys*len(tables); n++ {
 		for _, b := range due[n].keys {
 			keys, tables[b.table.Name] = append(keys, b), true
 		}
+	}
+	if knob.On("nojoin") {
+		return keys, n
 	}
 	slices.SortFunc(keys, func(a, b belief) int {
 		return cmp.Or(cmp.Compare(a.table.Name, b.table.Name), bytes.Compare(a.Key, b.Key))

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
 	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
@@ -90,7 +91,7 @@ func (s *Receiver) ApplyUnder(outside context.Context, batch side.Batch, vacate 
 			}
 			plan := replayPlan{side: s, gates: v.Gates, held: map[*store.Collection]map[string]documents.Holding{}, marked: map[*store.Collection][]record.Key{}}
 			plan.writes.AnyOrder = !slices.ContainsFunc(batch.Changes, func(c side.Change) bool { return keepsLogOrder(c.Table) })
-			plan.writes.Grouped = grouped
+			plan.writes.Grouped = grouped && !knob.On("nogroup")
 			if err := plan.send(ctx, changes, vacate); errors.Is(err, documents.ErrGroupRefused) {
 				grouped = false
 				return store.ErrConflict // for another try

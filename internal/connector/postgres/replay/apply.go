@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/zeebo/xxh3"
 
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/connector/postgres/store"
@@ -20,7 +21,7 @@ import (
 func (s *Receiver) LaneOf(t *record.Table, key record.Key) int {
 	if s.Config.Placement.OneLane(t, t.Collided()) {
 		return int(xxh3.HashString(t.Name) % store.Lanes)
-	} else if turn, quiet := s.Config.Placement.Quiet[t.Name]; quiet {
+	} else if turn, quiet := s.Config.Placement.Quiet[t.Name]; quiet && !knob.On("nopgquiet") {
 		return turn % store.Lanes
 	}
 	return record.PartOf(t.Slot(key), store.Lanes)

@@ -3,6 +3,7 @@ package schedule
 import (
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -43,7 +44,7 @@ func (b *Board) Stir() {
 // watchIdle tells whether the standby's log need only be read now and then, although there is work.
 // Each request for the log takes some of the cores that loads or heavy replay need. No switch can follow a copy before its sweep.
 func (b *Board) watchIdle() bool {
-	heavy := b.active.rate.heavy && b.State.Live == side.Source && b.Direction.Standby.Layout().Nodes == 0 && !b.pressing()
+	heavy := !knob.On("nolull") && b.active.rate.heavy && b.State.Live == side.Source && b.Direction.Standby.Layout().Nodes == 0 && !b.pressing()
 	return (b.State.Copying() || heavy) && time.Since(b.active.awaited) >= side.LullAfter
 }
 
