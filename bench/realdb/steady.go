@@ -140,8 +140,8 @@ var (
 )
 
 func slowLog(ctx context.Context, ms int) {
-	for _, set := range trialCluster.Sets {
-		if _, err := set.Members[0].Run(ctx, bson.D{{Key: "profile", Value: 0}, {Key: "slowms", Value: ms}}); err != nil {
+	for _, p := range trialCluster.Processes() {
+		if _, err := p.Run(ctx, bson.D{{Key: "profile", Value: 0}, {Key: "slowms", Value: ms}}); err != nil {
 			fmt.Println(err)
 		}
 	}
