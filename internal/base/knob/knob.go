@@ -24,5 +24,8 @@ func init() {
 	}()
 }
 
+// Set is for a benchmark.
+func Set(name string) { os.Setenv("FIXED", name); time.Sleep(400 * time.Millisecond) }
+
 // On reports whether the file KNOBS or the variable FIXED has a name.
 func On(name string) bool { return slices.Contains(*set.Load(), name) }

@@ -3,6 +3,7 @@ package mongo
 import (
 	"bytes"
 	"fmt"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"math"
 	"slices"
 	"testing"
@@ -180,6 +181,41 @@ func BenchmarkGroups(b *testing.B) {
 				}
 				f.measure(b, func() { f.benchReplay(changes, batchRows) })
 			})
+		}
+	}
+}
+
+func BenchmarkVerbs(b *testing.B) {
+	const batchRows, tableRows = 400, 2000
+	var tables []*record.Table
+	for i := range 100 {
+		tables = append(tables, accounts())
+		tables[i].Name = fmt.Sprint("accounts", i)
+	}
+	f := newFixture(b, mongotest.New(b, mongotest.Options{Shards: 1, CacheGiB: 2}), tables...).copying()
+	for _, f.table = range f.config.Tables {
+		f.benchLoad(tableRows, 250)()
+	}
+	f.copied()
+	version, next := 0, tableRows
+	for range 3 {
+		for _, each := range []int{4, 50} {
+			for _, variant := range []string{"nogroup", "nogroup,hope", "hope", "new", "new,insert"} {
+				knob.Set(variant)
+				b.Run(fmt.Sprintf("rows=%d/%s", each, variant), func(b *testing.B) {
+					version++
+					changes := make([]side.Change, b.N)
+					for i := range changes {
+						f.table = f.config.Tables[i/each%len(tables)]
+						changes[i] = f.put(benchRow((i/each/len(tables)*each+i%each)*7%tableRows, version, 250))
+						if changes[i].Existed = true; knob.On("new") {
+							next++
+							changes[i] = f.put(benchRow(next, version, 250))
+						}
+					}
+					f.measure(b, func() { f.benchReplay(changes, batchRows) })
+				})
+			}
 		}
 	}
 }

@@ -141,6 +141,13 @@ func (b *Bulk) Put(c *Collection, key record.Key, row record.Row) {
 	b.write(c, key, true, func(dst []byte) ([]byte, error) { return c.appendDocument(dst, row) })
 }
 
+// PutNew is a trial.
+func (b *Bulk) PutNew(c *Collection, key record.Key, row record.Row) {
+	b.add("insert", c, key, func() {
+		b.field(c, key, "document", func(dst []byte) ([]byte, error) { return c.appendDocument(dst, row) })
+	})
+}
+
 // PutOver is Put of the row that an op has made of a stored document. It returns what the key then holds.
 func (b *Bulk) PutOver(c *Collection, stored mapping.Stored, op record.Op, row record.Row) mapping.Stored {
 	document, err := c.Codec.AppendOver(make([]byte, 0, len(stored.Document)+len(op.Row)), stored, op, row)

@@ -3,6 +3,7 @@ package documents
 import (
 	"context"
 	"errors"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"slices"
 	"strings"
 
@@ -189,7 +190,11 @@ func appendBulkCommand(dst, buffer []byte, writes []bulkWrite, ordered, errorsOn
 			numbers[w.collection], collections = number, append(collections, w.collection)
 		}
 		item, dst = bsoncore.AppendDocumentStart(appendItemHeader(dst, bsoncore.TypeEmbeddedDocument, i))
-		dst = CloseDocument(append(bsoncore.AppendInt32Element(dst, w.verb, number), buffer[w.from:w.to]...), item)
+		dst = append(bsoncore.AppendInt32Element(dst, w.verb, number), buffer[w.from:w.to]...)
+		if w.expected && knob.On("hope") {
+			dst[len(dst)-1] = 0
+		}
+		dst = CloseDocument(dst, item)
 	}
 	list, dst = bsoncore.AppendArrayElementStart(CloseDocument(dst, list), "nsInfo")
 	for i, c := range collections {

@@ -201,6 +201,8 @@ func (p *replayPlan) add(c *store.Collection, change side.Change) {
 		delete(held, string(key))
 	case !isPartial(change) && change.Existed && p.gates[c.Table.Name].Clean():
 		p.writes.Replace(c.Collection, key, change.Row)
+	case !isPartial(change) && !change.Repair && p.gates[c.Table.Name].Clean() && knob.On("insert"):
+		p.writes.PutNew(c.Collection, key, change.Row)
 	case !isPartial(change):
 		p.put(c, key, change.Row, change.Existed)
 	case held == nil || exists && !old.Marked:
