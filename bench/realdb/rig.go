@@ -71,6 +71,7 @@ func (r *rig) startPostgres(ctx context.Context) error {
 	}
 	r.postgresURL, r.postgresPIDs = server.URL(pgtest.Admin), []int{server.PID()}
 	r.undo = append(r.undo, func(context.Context) error { return server.Close() })
+	trialPostgres = server
 	r.keepCold(ctx, server.Dir)
 	return nil
 }
@@ -85,6 +86,7 @@ func (r *rig) startMongo(ctx context.Context) error {
 		return err
 	}
 	r.undo = append(r.undo, func(context.Context) error { cluster.Stop(); return nil })
+	trialCluster = cluster
 	for _, p := range cluster.Processes() {
 		r.mongoPIDs = append(r.mongoPIDs, p.PID())
 	}

@@ -3,6 +3,7 @@ package mongo
 import (
 	"context"
 	"fmt"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
@@ -34,6 +35,7 @@ func (s *Side) dataProblems(ctx context.Context) ([]side.Problem, error) {
 
 // refuseUnfenceable fails over those of Check's problems that concern a freeze.
 func (s *Side) refuseUnfenceable(ctx context.Context) error {
+	defer knob.Span("mongo/mongo.refuseUnfenceable")()
 	problems, err := s.checkFenceAnd(ctx)
 	if refused := store.Refusal(problems); refused != nil {
 		return side.UnfenceableError{Err: refused}

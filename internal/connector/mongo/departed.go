@@ -3,6 +3,7 @@ package mongo
 import (
 	"context"
 	"errors"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
@@ -13,6 +14,7 @@ import (
 // releaseDeparted gives the application the collections of the tables that have left the plan. A standby's were wiped then.
 // From a cutover on it can write there, and neither a rollback's fence nor a later copy may take that for Tidemark's.
 func (s *Side) releaseDeparted(ctx context.Context) error {
+	defer knob.Span("mongo/mongo.releaseDeparted")()
 	seen, err := s.ReadView(ctx)
 	if err != nil || seen.Step != side.Standby && seen.Step != side.Live || len(seen.Departed) == 0 {
 		return err

@@ -2,6 +2,7 @@ package mongo
 
 import (
 	"context"
+	"github.com/tidemark/tidemark/internal/base/knob"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -18,6 +19,7 @@ func (s *Side) MoveFence(ctx context.Context, _ int, to side.Fence) (side.Positi
 
 // ReadyToFreeze takes back the roles that are lent, at a command for each user. It fails if some server could go by old roles after the freeze.
 func (s *Side) ReadyToFreeze(ctx context.Context) error {
+	defer knob.Span("mongo/mongo.ReadyToFreeze")()
 	if err := s.refuseUnfenceable(ctx); err != nil {
 		return err
 	}

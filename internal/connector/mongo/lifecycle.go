@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -157,6 +158,7 @@ func (s *Side) enrol(ctx context.Context, st *store.State, tables []*record.Tabl
 // Rehearse checks the rights and the routers, and tries a transaction and the
 // log. It sets post-images if that would take ReadyToSeal too long.
 func (s *Side) Rehearse(ctx context.Context) error {
+	defer knob.Span("mongo/mongo.Rehearse")()
 	if err := s.refuseUnfenceable(ctx); err != nil {
 		return err
 	}
@@ -188,6 +190,7 @@ func (s *Side) Rehearse(ctx context.Context) error {
 // ReadyToSeal restores the rules, makes the gateway's locks, and turns post-images and validators on. That waits for every transaction on a
 // collection, a reader's too, and so must not be left to the pause.
 func (s *Side) ReadyToSeal(ctx context.Context) error {
+	defer knob.Span("mongo/mongo.ReadyToSeal")()
 	v, err := s.CurrentView(ctx, store.Scope{})
 	if err == nil {
 		err = s.ShelveLeft(ctx)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/tidemark/tidemark/internal/base/knob"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/connector/postgres/store"
@@ -102,6 +103,7 @@ func (s *Side) DropLog(ctx context.Context, _ int) error { return s.Slot.Drop(ct
 
 // Rehearse implements side.Lifecycle. It also gives new partitions their triggers, outside the pause.
 func (s *Side) Rehearse(ctx context.Context) error {
+	defer knob.Span("postgres/postgres.Rehearse")()
 	if err := s.Pools.Primary.Confirm(ctx, s.Pools.Standbys.Known()); err != nil {
 		return err
 	}
@@ -146,6 +148,7 @@ var _ side.Readier = (*Side)(nil)
 
 // ReadyToFreeze implements side.Readier.
 func (s *Side) ReadyToFreeze(ctx context.Context) error {
+	defer knob.Span("postgres/postgres.ReadyToFreeze")()
 	moved, err := s.GateForCutover(ctx)
 	if moved && err == nil { // The catalogs have changed, and the checks that follow have no time to read them all again.
 		err = s.Rehearse(ctx)

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"github.com/tidemark/tidemark/internal/base/knob"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -9,6 +10,7 @@ import (
 
 // Risks implements side.Lifecycle.
 func (s *Side) Risks(ctx context.Context) ([]side.Problem, error) {
+	defer knob.Span("postgres/postgres.Risks")()
 	return side.FindProblems(ctx, // One finder a line.
 		s.FreshStandbysOutOfReach,
 		s.ofTables(s.sequenceRisks),

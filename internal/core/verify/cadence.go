@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -39,7 +40,7 @@ func (c *cadence) bound(d plan.Direction, leastBytes int) {
 // next returns the time until changes to so many tables are due, and how many bytes of them are due at once.
 func (c *cadence) next(tables int, overdue bool) (wait time.Duration, bytes int) {
 	interval := max(auditInterval, min(time.Duration(tables)*pressedPerTable, longestPressed))
-	if overdue || c.pressed.Load() {
+	if knob.On("nobulk") || overdue || c.pressed.Load() {
 		return time.Until(c.began.Add(interval)), c.leastBytes
 	}
 	bulk := max(interval, min(time.Duration(tables)*bulkPerTable, c.longest))

@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"fmt"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -175,6 +176,7 @@ func (f *feed) recording(log side.Log) side.Log {
 
 // open opens the feed's log. For replay, that must be the history which the standby's cursors belong to.
 func (f *feed) open(ctx context.Context, from side.Side, request side.LogRequest) (side.Log, error) {
+	defer knob.Span("worker/worker.open")()
 	if f.id.Watch || from.As.Bookmarker == nil {
 		return from.OpenLog(ctx, request)
 	}

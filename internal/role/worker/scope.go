@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"errors"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"runtime"
 	"slices"
 
@@ -45,6 +46,7 @@ func (w *worker) enter(ctx context.Context) bool {
 }
 
 func (w *worker) open(ctx context.Context, state *plan.State) (*plan.Sides, error) {
+	defer knob.Span("worker/worker.open")()
 	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
 	p, err := api.GetPlan.Do(ctx, w.Control, api.Nothing{})

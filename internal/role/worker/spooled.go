@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"github.com/tidemark/tidemark/internal/base/knob"
 
 	"github.com/tidemark/tidemark/internal/core/replay"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -10,6 +11,7 @@ import (
 
 // openSpooled opens the feed's log, through the source's spool if it replays a live target.
 func (f *feed) openSpooled(ctx context.Context, from side.Side, request side.LogRequest) (side.Log, error) {
+	defer knob.Span("worker/worker.openSpooled")()
 	open := func(ctx context.Context, request side.LogRequest) (side.Log, error) {
 		log, err := f.open(ctx, from, request)
 		return lulled{log, &f.lull}, err

@@ -3,6 +3,7 @@ package documents
 import (
 	"context"
 	"errors"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"slices"
 	"time"
 
@@ -30,7 +31,7 @@ var ErrHopeFailed = errors.New("MongoDB refused a cheaper form of some writes")
 
 // PutNew is Put of a row that the source did not have before. An insert costs a shard half of what an upsert does.
 func (b *Bulk) PutNew(c *Collection, key record.Key, row record.Row) {
-	if _, foreign := key.Foreign(); foreign || !b.Hopeful || b.looseKey(c) != nil || !c.takesGroups(time.Now()) {
+	if _, foreign := key.Foreign(); foreign || knob.On("noinsert") || !b.Hopeful || b.looseKey(c) != nil || !c.takesGroups(time.Now()) {
 		b.Put(c, key, row)
 		return
 	}

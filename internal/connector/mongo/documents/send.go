@@ -3,6 +3,7 @@ package documents
 import (
 	"context"
 	"errors"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"slices"
 	"strings"
 
@@ -36,7 +37,7 @@ func (b *Bulk) Send(ctx context.Context, sharded bool) error {
 	if err == nil {
 		err = b.sendWrites(ctx, ordered, true)
 	}
-	if err == nil && b.Hopeful {
+	if err == nil && b.Hopeful && !knob.On("nogroup") {
 		free, err = b.sendGroups(ctx, free)
 	}
 	if err == nil {
@@ -191,7 +192,11 @@ func appendBulkCommand(dst, buffer []byte, writes []bulkWrite, ordered, errorsOn
 			numbers[w.collection], collections = number, append(collections, w.collection)
 		}
 		item, dst = bsoncore.AppendDocumentStart(appendItemHeader(dst, bsoncore.TypeEmbeddedDocument, i))
-		dst = CloseDocument(append(bsoncore.AppendInt32Element(dst, w.verb, number), buffer[w.from:w.to]...), item)
+		dst = append(bsoncore.AppendInt32Element(dst, w.verb, number), buffer[w.from:w.to]...)
+		if w.again && knob.On("hope") {
+			dst[len(dst)-1] = 0
+		}
+		dst = CloseDocument(dst, item)
 	}
 	list, dst = bsoncore.AppendArrayElementStart(CloseDocument(dst, list), "nsInfo")
 	for i, c := range collections {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -155,6 +156,7 @@ func (s *Keeper) RehearseBlock(ctx context.Context, st *store.State) error {
 
 // ReadyToLift comes before a cutover. If Tidemark has lost the right to lift the block, the opening would fail after the decision.
 func (s *Keeper) ReadyToLift(ctx context.Context, st *store.State) (err error) {
+	defer knob.Span("mongo/fence.ReadyToLift")()
 	if err := s.refuseNewNeighbors(ctx, st); err != nil {
 		return err
 	}
@@ -182,6 +184,7 @@ func (s *Keeper) awaitShards(ctx context.Context, st *store.State) error {
 
 // ReadyToBlock comes before a rollback. A block that stands cannot be left to the pause, so one that is missing is set now.
 func (s *Keeper) ReadyToBlock(ctx context.Context, st *store.State) error {
+	defer knob.Span("mongo/fence.ReadyToBlock")()
 	if err := s.refuseNewNeighbors(ctx, st); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"github.com/tidemark/tidemark/internal/base/knob"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
@@ -24,6 +25,7 @@ func (s *Keeper) Fence(ctx context.Context, _ int) (side.Fence, error) {
 
 // KeepFence implements side.Keeper.
 func (s *Keeper) KeepFence(ctx context.Context) error {
+	defer knob.Span("mongo/fence.KeepFence")()
 	return s.keep(ctx)
 }
 

@@ -3,6 +3,7 @@ package fence
 import (
 	"context"
 	"errors"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"maps"
 	"slices"
 
@@ -77,6 +78,7 @@ func (s *Keeper) keep(ctx context.Context) error {
 
 // Keeping does some duties while the migration is under way.
 func (s *Keeper) Keeping(ctx context.Context, duties ...func(context.Context, *store.State) error) error {
+	defer knob.Span("mongo/fence.Keeping")()
 	v, err := s.ReadView(ctx)
 	if err == nil && len(v.Left) > 0 {
 		if err = s.ShelveLeft(ctx); err == nil {
@@ -97,6 +99,7 @@ func (s *Keeper) Keeping(ctx context.Context, duties ...func(context.Context, *s
 
 // KeepUsers is FenceUsers, and then makes the routers and open sessions feel any change.
 func (s *Keeper) KeepUsers(ctx context.Context, st *store.State) error {
+	defer knob.Span("mongo/fence.KeepUsers")()
 	if st.Block.Hushed() { // It would give back the rights that have just been taken.
 		return nil
 	}

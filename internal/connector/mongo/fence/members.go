@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"slices"
 	"strings"
 	"time"
@@ -58,6 +59,7 @@ func (s *Keeper) keeperOfRoles(ctx context.Context, patience time.Duration) (pri
 
 // AwaitSecondaries fails, before a rollback's pause, for a member that the pause could not wait for.
 func (s *Keeper) AwaitSecondaries(ctx context.Context, patience time.Duration) error {
+	defer knob.Span("mongo/fence.AwaitSecondaries")()
 	return s.Keeping(ctx, func(ctx context.Context, st *store.State) error {
 		if s.Sharded() && st.Block.Used { // The pause will not wait for them.
 			return s.awaitSecondaries(ctx, CatchUpTime, patience)

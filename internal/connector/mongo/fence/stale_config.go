@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"time"
 
 	"go.mongodb.org/mongo-driver/v2/mongo"
@@ -24,6 +25,7 @@ const (
 // RefuseStaleConfig fails if a config secondary that the routers ask is behind. Without
 // the primary they would read the users' rights there, and a collMod waits for it. One that is down is asked by nobody.
 func (s *Keeper) RefuseStaleConfig(ctx context.Context) error {
+	defer knob.Span("mongo/fence.RefuseStaleConfig")()
 	if len(s.Routers) == 0 {
 		return nil
 	}

@@ -3,6 +3,7 @@ package fence
 import (
 	"context"
 	"errors"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"maps"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
@@ -12,6 +13,7 @@ import (
 
 // SetValidators gives each collection the validator of its table, or takes it away. It leaves alone one that someone else has made.
 func (s *Keeper) SetValidators(ctx context.Context, level store.Vigilance, collections map[string]*store.Collection) error {
+	defer knob.Span("mongo/fence.SetValidators")()
 	v, err := s.ViewOf(ctx, store.Scope{})
 	if err == nil && level == store.RefusesUnfit && v.Step == side.Standby {
 		v, err = s.exemptReplay(ctx, &v.State)

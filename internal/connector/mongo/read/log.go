@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"github.com/tidemark/tidemark/internal/base/knob"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/changelog"
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
@@ -13,6 +14,7 @@ import (
 
 // OpenLog opens the change stream of Config.Tables.
 func (s *Reader) OpenLog(ctx context.Context, request side.LogRequest) (side.Log, error) {
+	defer knob.Span("mongo/read.OpenLog")()
 	d, replays := s.LogDatabase(), request.Farthest != nil
 	if d.Unbroken = s.requireWhole; replays {
 		d.Unbroken = s.RequireLastMoves
@@ -78,6 +80,7 @@ func (s *Reader) DropLog(context.Context, int) error { return nil }
 
 // PostLookout implements side.Readier. A stream needs the config servers to open, and not to go on.
 func (s *Reader) PostLookout(ctx context.Context) (side.Lookout, error) {
+	defer knob.Span("mongo/read.PostLookout")()
 	tail, err := s.LogDatabase().OpenTail(ctx)
 	if err != nil {
 		return nil, err

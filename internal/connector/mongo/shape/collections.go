@@ -3,6 +3,7 @@ package shape
 import (
 	"context"
 	"fmt"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"maps"
 	"slices"
 
@@ -66,6 +67,7 @@ func (s *Shaper) CreateMissing(ctx context.Context, tables []*record.Table) erro
 // they are off until a switch is in sight. On a sharded cluster they can keep a
 // member from starting, so there it only ever turns them off: see imager.
 func (s *Shaper) SetImages(ctx context.Context, wanted bool) error {
+	defer knob.Span("mongo/shape.SetImages")()
 	return s.SetImagesOf(ctx, slices.Collect(maps.Keys(s.Tables)), wanted)
 }
 

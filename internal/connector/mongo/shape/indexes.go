@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"regexp"
 	"slices"
 	"strconv"
@@ -55,6 +56,7 @@ func (s *Shaper) BuildIndexes(ctx context.Context, t *record.Table) error {
 
 // RestoreRules implements side.Indexer.
 func (s *Shaper) RestoreRules(ctx context.Context) error {
+	defer knob.Span("mongo/shape.RestoreRules")()
 	if err := s.DropGivenUp(ctx); err != nil {
 		return err
 	}

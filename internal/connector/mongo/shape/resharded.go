@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"maps"
 	"slices"
 	"strings"
@@ -39,6 +40,7 @@ func (s *Shaper) UnplannedKeys(ctx context.Context) (map[string][]string, error)
 
 // RefuseResharded fails for a collection whose documents replay and the copy cannot name.
 func (s *Shaper) RefuseResharded(ctx context.Context) error {
+	defer knob.Span("mongo/shape.RefuseResharded")()
 	unplanned, err := s.UnplannedKeys(ctx)
 	if len(unplanned) == 0 {
 		return err

@@ -3,6 +3,7 @@ package shape
 import (
 	"context"
 	"fmt"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"maps"
 	"slices"
 
@@ -244,6 +245,7 @@ func withReason(found bson.D, reason string) bson.D {
 
 // RefuseOwnValidators fails if someone else's validator stands where a unique index needs Tidemark's.
 func (s *Shaper) RefuseOwnValidators(ctx context.Context) error {
+	defer knob.Span("mongo/shape.RefuseOwnValidators")()
 	catalog, err := s.Catalog(ctx)
 	for name, c := range s.Tables {
 		if _, ours := catalog[name].OwnValidator(); !ours && len(fittingSpellings(c)) > 0 {

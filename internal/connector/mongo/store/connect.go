@@ -3,7 +3,10 @@ package store
 import (
 	"context"
 	"fmt"
+	"github.com/tidemark/tidemark/internal/base/knob"
+	"go.mongodb.org/mongo-driver/v2/event"
 	"net"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -92,6 +95,19 @@ func greet(ctx context.Context, settings *options.ClientOptions, dialer options.
 	single := call.Direct(settings, "").SetDialer(dialer)
 	if err := terms.Follow(settings, hasMajority(single)); err != nil {
 		return nil, server, err
+	}
+	var monitor event.CommandMonitor
+	if settings.Monitor != nil {
+		monitor = *settings.Monitor
+	}
+	started := monitor.Started
+	monitor.Started = func(ctx context.Context, e *event.CommandStartedEvent) {
+		if knob.Count(e.CommandName); started != nil {
+			started(ctx, e)
+		}
+	}
+	if os.Getenv("THREADS") != "" {
+		settings.SetMonitor(&monitor)
 	}
 	if client, err = mongo.Connect(settings); err != nil {
 		return nil, server, err

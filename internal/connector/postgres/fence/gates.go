@@ -2,6 +2,7 @@ package fence
 
 import (
 	"context"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"log/slog"
 	"maps"
 	"slices"
@@ -51,6 +52,7 @@ func (s *Keeper) GateForCutover(ctx context.Context) (bool, error) {
 
 // ReadyToSeal implements side.Readier. It refuses no rollback, whose opening does whatever is left.
 func (s *Keeper) ReadyToSeal(ctx context.Context) error {
+	defer knob.Span("postgres/fence.ReadyToSeal")()
 	_, tables := s.dueForGates(ctx)
 	if err := s.State.Gate(ctx, tables); err != nil {
 		slog.WarnContext(ctx, "some grants are left to the rollback's pause", "error", err)

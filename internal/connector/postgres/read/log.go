@@ -2,6 +2,7 @@ package read
 
 import (
 	"context"
+	"github.com/tidemark/tidemark/internal/base/knob"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/wal"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -9,6 +10,7 @@ import (
 
 // OpenLog implements side.Streamer.
 func (s *Reader) OpenLog(ctx context.Context, request side.LogRequest) (side.Log, error) {
+	defer knob.Span("postgres/read.OpenLog")()
 	if _, err := s.State.Fence(ctx); err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"log/slog"
 	"regexp"
 	"slices"
@@ -123,6 +124,7 @@ func (s *Store) Describe(ctx context.Context, names []string) ([]*record.Table, 
 // DescribeConfigured returns those of Config.Tables that still fit, as the
 // catalogs now describe them, and a problem for each of the others.
 func (s *Store) DescribeConfigured(ctx context.Context) (map[string]*catalog.Relation, []side.Problem, error) {
+	defer knob.Span("postgres/store.DescribeConfigured")()
 	fitting := map[string]*catalog.Relation{}
 	if len(s.Config.Tables) == 0 {
 		return fitting, nil, nil

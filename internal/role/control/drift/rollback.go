@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"slices"
 	"sync/atomic"
 
@@ -34,6 +35,7 @@ func WayThrough(table string, refused bool) string {
 
 // AwaitSearch waits until the keys of the source's foreign writes so far have been read, and are suspects if they differ.
 func (k *Keeper) AwaitSearch(ctx context.Context, now schedule.Situation) error {
+	defer knob.Span("control/drift.AwaitSearch")()
 	goal, err := duty.Heads(ctx, now.Direction.Standby)
 	if err != nil {
 		return err
@@ -44,6 +46,7 @@ func (k *Keeper) AwaitSearch(ctx context.Context, now schedule.Situation) error 
 // AwaitPressing waits until the suspects so far have their verdicts, unless they would
 // wait behind the keys that a cutover has left unread. The pause then judges them.
 func (k *Keeper) AwaitPressing(ctx context.Context) error {
+	defer knob.Span("control/drift.AwaitPressing")()
 	mark := k.term.NextBatchName()
 	return k.term.Await(ctx, func() (bool, error) {
 		first, err := k.term.Suspects(ctx, "", 1)
@@ -53,6 +56,7 @@ func (k *Keeper) AwaitPressing(ctx context.Context) error {
 
 // Preview returns what a rollback would accept of the drift and the orphans that are known, or fails for a key that no waiver covers.
 func (k *Keeper) Preview(ctx context.Context, now schedule.Situation, waivers api.Waivers) (api.Accepted, error) {
+	defer knob.Span("control/drift.Preview")()
 	a := acceptance{now: now, waivers: waivers}
 	err := k.eachPage(ctx, func(verdicts []plan.Verdict) error {
 		for _, v := range verdicts {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"maps"
 	"slices"
 	"time"
@@ -116,6 +117,7 @@ func (k *Keeper) awaitBatches(ctx context.Context, now schedule.Situation) error
 // AwaitProof waits until the sides' streams have been checked up to their
 // present heads, and the suspects that this turned up have their verdicts.
 func (k *Keeper) AwaitProof(ctx context.Context, now schedule.Situation, roles ...side.Role) error {
+	defer knob.Span("control/drift.AwaitProof")()
 	defer k.term.Board.Press()()
 	goal, err := duty.BothHeads(ctx, now.Sides)
 	if err != nil {
@@ -133,6 +135,7 @@ func (k *Keeper) AwaitProof(ctx context.Context, now schedule.Situation, roles .
 
 // AwaitVerdicts waits until every suspect so far has a recorded verdict.
 func (k *Keeper) AwaitVerdicts(ctx context.Context) error {
+	defer knob.Span("control/drift.AwaitVerdicts")()
 	cleared := k.term.Cleared()
 	return k.term.Await(ctx, func() (bool, error) { return cleared(ctx) })
 }

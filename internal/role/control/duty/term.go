@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -147,6 +148,7 @@ func (t *Term) Blame(ctx context.Context, now schedule.Situation, fault schedule
 
 // Save stores the progress as it now stands. During a switch it stores nothing.
 func (t *Term) Save(ctx context.Context) error {
+	defer knob.Span("control/duty.Save")()
 	if err := t.saving.Acquire(ctx); err != nil {
 		return err
 	}

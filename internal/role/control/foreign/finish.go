@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"log/slog"
 	"time"
 
@@ -23,6 +24,7 @@ const silenceTimeout = 10 * time.Second
 // for when no worker will read that far. A stretch that the standby no longer has
 // is passed over. If it has lost only its log, that gap goes on record.
 func (r *Record) CatchUp(ctx context.Context, now schedule.Situation, stream int, through side.Position) error {
+	defer knob.Span("control/foreign.CatchUp")()
 	after, known := r.term.Board.Unwatched(stream)
 	if last, ok := r.searched.Load(stream); ok && last.(search).of == ordersOf(now.State) {
 		after = side.Later(after, last.(search).through)

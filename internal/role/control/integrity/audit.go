@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
@@ -46,6 +47,7 @@ func (g *Guard) keepAuditing(ctx context.Context) {
 // AuditMisses audits the standby's tables in which replay did not find a row that the log says was there.
 // It fails, and halts the table, if the index is to blame.
 func (g *Guard) AuditMisses(ctx context.Context, now schedule.Situation) error {
+	defer knob.Span("control/integrity.AuditMisses")()
 	auditor := now.Direction.Standby.As.Auditor
 	if auditor == nil {
 		return nil

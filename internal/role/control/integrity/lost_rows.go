@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -43,6 +44,7 @@ func readingOf(state *plan.State) reading {
 // earlier migration has. A job passes over lost rows, so a switch leaves a silent
 // node behind only if that had lost none when the last job had ended.
 func (g *Guard) AskForLostRows(ctx context.Context, now schedule.Situation, role side.Role) error {
+	defer knob.Span("control/integrity.AskForLostRows")()
 	return g.askForLostRows(ctx, now, role, role != now.State.Live || g.whole.Load() != readingOf(now.State))
 }
 

@@ -3,6 +3,7 @@ package leader
 import (
 	"context"
 	"errors"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"maps"
 	"slices"
 	"sync"
@@ -17,6 +18,7 @@ import (
 
 // Check implements api.Check.
 func (l *Leader) Check(ctx context.Context, file spec.File) (api.CheckReport, error) {
+	defer knob.Span("control/leader.Check")()
 	state, err := l.term.Refresh(ctx)
 	if err != nil {
 		return api.CheckReport{}, err

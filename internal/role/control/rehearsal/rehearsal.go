@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"sync/atomic"
 	"time"
 
@@ -72,6 +73,7 @@ type outcome struct {
 }
 
 func rehearseOn(ctx context.Context, now schedule.Situation, role side.Role) error {
+	defer knob.Span("control/rehearsal.rehearseOn")()
 	if err := now.Sides.Side(role).Rehearse(ctx); err != nil {
 		return fmt.Errorf("the %s: %w", role, err)
 	}
@@ -80,6 +82,7 @@ func rehearseOn(ctx context.Context, now schedule.Situation, role side.Role) err
 
 // rehearse tries on both sides what a switch and the way back will need.
 func (r *Rehearser) rehearse(ctx context.Context, now schedule.Situation) error {
+	defer knob.Span("control/rehearsal.rehearse")()
 	// A rehearsal may set things up that would slow the copy down.
 	if now.State.Switch != nil || now.State.Copying() {
 		return nil
@@ -106,6 +109,7 @@ func (r *Rehearser) rehearsedWithin(now schedule.Situation, age time.Duration) b
 // BeforeSwitch is the last rehearsal before a switch. It leaves out a live target. It also leaves out a live
 // side of many nodes that passed a moment ago: the switch does not wait for most of them, and one is always slow.
 func (r *Rehearser) BeforeSwitch(ctx context.Context, now schedule.Situation, waivers api.Waivers) error {
+	defer knob.Span("control/rehearsal.BeforeSwitch")()
 	both := now.State.Live == side.Source && (now.Direction.Live.Layout().Nodes == 0 || !r.rehearsedWithin(now, rehearsalTrust))
 	// A failure at once may be no more than a pooled connection that a restart has broken.
 	began := time.Now()

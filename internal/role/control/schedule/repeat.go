@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"maps"
 	"slices"
 	"time"
@@ -88,7 +89,7 @@ func (b *Board) RepeatDue(interval time.Duration) (due bool) {
 	b.overdue = len(b.State.Jobs) > 0 && slices.ContainsFunc(b.tableNames(), func(name string) bool {
 		return b.repeatable(name) && outdated(b.table(name).Proof.Started, plan.ScrubPeriod)
 	})
-	if !b.State.Working() || b.resting() {
+	if knob.On("noscrub") || !b.State.Working() || b.resting() {
 		return false
 	}
 	for _, t := range b.progress.Tasks {

@@ -3,6 +3,7 @@ package schema
 import (
 	"context"
 	"fmt"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
@@ -17,6 +18,7 @@ const (
 
 // CatchUp acts at once on a change made a moment ago, which no log shows. A look that revises the plan may leave other changes to the next.
 func (f *Follower) CatchUp(ctx context.Context) error {
+	defer knob.Span("control/schema.CatchUp")()
 	for range catchUpTries {
 		before := f.term.Latest().PlanRevision
 		limited, cancel := context.WithTimeout(ctx, catchUpTime)

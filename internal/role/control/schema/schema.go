@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"maps"
 	"slices"
 	"time"
@@ -261,6 +262,7 @@ type Guard struct{ passed *uint64 }
 
 // Check fails if any table differs.
 func (g *Guard) Check(ctx context.Context, now schedule.Situation) error {
+	defer knob.Span("control/schema.Check")()
 	if names, err := newCollections(ctx, now); err != nil {
 		return err
 	} else if len(names) > 0 {

@@ -3,6 +3,7 @@ package switches
 import (
 	"context"
 	"errors"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"sync"
 	"time"
 
@@ -43,6 +44,7 @@ func (s *Switcher) keepEndingAlterations(ctx context.Context, request api.Switch
 
 // refuseAlterations spares the application a pause that could not drain. Any other trouble is for the other checks to name.
 func (s *Switcher) refuseAlterations(ctx context.Context, request api.SwitchRequest) error {
+	defer knob.Span("control/switches.refuseAlterations")()
 	source := s.sourceToOpen(request)
 	if source == nil {
 		return nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"slices"
 	"time"
 
@@ -50,6 +51,7 @@ func refusal(to side.Role, reasons ...string) error {
 
 // awaitUnblocked waits a little for the status to show nothing in a switch's way.
 func (s *Switcher) awaitUnblocked(ctx context.Context, request api.SwitchRequest) (now schedule.Situation, err error) {
+	defer knob.Span("control/switches.awaitUnblocked")()
 	refuse := func(reasons ...string) error { return refusal(request.To, reasons...) }
 	unblocked := func() (bool, error) {
 		if now, err = s.term.Running(ctx); err != nil {
@@ -95,6 +97,7 @@ func checkLossNames(sides *plan.Sides, waivers api.Waivers) error {
 // awaitClearance returns a situation in which nothing stands in a switch's way, or
 // refuses with the reasons. All of it happens before the pause.
 func (s *Switcher) awaitClearance(ctx context.Context, o order, report *api.SwitchReport) (schedule.Situation, error) {
+	defer knob.Span("control/switches.awaitClearance")()
 	request := o.SwitchRequest
 	refuse := func(reasons ...string) error { return refusal(request.To, reasons...) }
 	now, err := s.awaitUnblocked(ctx, request)
@@ -159,6 +162,7 @@ func ifSlow(request api.SwitchRequest, err error) error {
 
 // makeReady has the sides do what would do harm if it were done earlier.
 func makeReady(ctx context.Context, now schedule.Situation, overtime time.Duration) error {
+	defer knob.Span("control/switches.makeReady")()
 	ctx, cancel := context.WithTimeout(ctx, readyPatience+overtime+patiencePerTable*time.Duration(len(now.Sides.Tables)))
 	defer cancel()
 	if live := now.Direction.Live.As.Readier; live != nil {
@@ -174,6 +178,7 @@ func makeReady(ctx context.Context, now schedule.Situation, overtime time.Durati
 
 // postLookout comes after all else that precedes the pause, since the lookout must read whatever is written from then on.
 func postLookout(ctx context.Context, live side.Readier, request api.SwitchRequest) (side.Lookout, error) {
+	defer knob.Span("control/switches.postLookout")()
 	ctx, cancel := context.WithTimeout(ctx, patience+overtime(request))
 	defer cancel()
 	lookout, err := live.PostLookout(ctx)
@@ -185,6 +190,7 @@ func postLookout(ctx context.Context, live side.Readier, request api.SwitchReque
 
 // lookAgain makes, all at once, the checks that must be fresh.
 func (s *Switcher) lookAgain(ctx context.Context, now schedule.Situation, o order) error {
+	defer knob.Span("control/switches.lookAgain")()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		return describeFailure("the way back cannot be used", s.rehearser.BeforeSwitch(ctx, now, o.Waivers))
@@ -215,6 +221,7 @@ func (s *Switcher) lookAgain(ctx context.Context, now schedule.Situation, o orde
 
 // awaitProof waits for as much of the proof as a switch needs. A rollback rests on the drain, and so only asks what else has written to the source.
 func (s *Switcher) awaitProof(ctx context.Context, now schedule.Situation, o order) error {
+	defer knob.Span("control/switches.awaitProof")()
 	if !o.rollsBack() {
 		if err := retry.Until(ctx, func() (bool, error) { return s.term.Board.Hushed(), nil }); err != nil {
 			return err
@@ -240,6 +247,7 @@ func (s *Switcher) awaitProof(ctx context.Context, now schedule.Situation, o ord
 // awaitReadBack gives the lanes time to read back what they had put off until the hush, so that a
 // fault among it stops the switch. How old a proof may be is for the blockers to say.
 func (s *Switcher) awaitReadBack(ctx context.Context, began time.Time) error {
+	defer knob.Span("control/switches.awaitReadBack")()
 	const fresh = 2 * time.Second
 	current := func() (bool, error) { return s.term.Board.Replication().ProofAge <= fresh, nil }
 	waitCtx, cancel := context.WithDeadline(ctx, began.Add(fresh))

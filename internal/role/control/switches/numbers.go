@@ -2,6 +2,7 @@ package switches
 
 import (
 	"context"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"log/slog"
 	"time"
 
@@ -20,6 +21,7 @@ func keeperOf(sides *plan.Sides, state *plan.State) (_ numbers.Keeper, ok bool) 
 
 // setCounters follows a cutover. If it fails, a counter is set by its first draw, or by finish.
 func setCounters(ctx context.Context, sides *plan.Sides, state *plan.State) {
+	defer knob.Span("control/switches.setCounters")()
 	ctx, cancel := context.WithTimeout(ctx, countersTime)
 	defer cancel()
 	if keeper, ok := keeperOf(sides, state); ok {
@@ -31,6 +33,7 @@ func setCounters(ctx context.Context, sides *plan.Sides, state *plan.State) {
 
 // advanceSequences comes before a rollback, and reports whether it has moved any far.
 func advanceSequences(ctx context.Context, now schedule.Situation) (bool, error) {
+	defer knob.Span("control/switches.advanceSequences")()
 	if err := honourCounters(ctx, now.Sides, now.State); err != nil {
 		return false, err
 	}

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"log/slog"
 	"math"
 	"strings"
@@ -82,6 +83,7 @@ func (s *Switcher) Start(ctx context.Context) {
 
 // Switch implements api.Switch. Once begun, it does not depend on its caller.
 func (s *Switcher) Switch(ctx context.Context, request api.SwitchRequest) (api.SwitchReport, error) {
+	defer knob.Span("control/switches.Switch")()
 	if err := request.Validate(); err != nil {
 		return api.SwitchReport{}, err
 	}
@@ -176,6 +178,7 @@ func (o order) granted(attempt migration.Attempt, state *plan.State) bool {
 
 // pause makes an attempt that has been cleared.
 func (s *Switcher) pause(ctx context.Context, now schedule.Situation, o order, report *api.SwitchReport) (err error) {
+	defer knob.Span("control/switches.pause")()
 	var lookout side.Lookout
 	if live := now.Direction.Live.As.Readier; live != nil {
 		if lookout, err = postLookout(ctx, live, o.SwitchRequest); err != nil && o.leavers == nil {
@@ -231,6 +234,7 @@ const keepTime = 15 * time.Second
 // keepFence does for a side that has just opened what the leader's next look would, before the operator is told that it is live.
 // Until then a revoke there may be lost.
 func keepFence(ctx context.Context, opened side.Side) (warnings []string) {
+	defer knob.Span("control/switches.keepFence")()
 	keeper := opened.As.Keeper
 	if keeper == nil {
 		return nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -199,6 +200,7 @@ func (w *Warden) deposit(ctx context.Context, holder side.Holder, d plan.Deposit
 
 // DepositBeforeCutover has the target keep the record as it is now, while its fields can still be renamed.
 func (w *Warden) DepositBeforeCutover(ctx context.Context, now schedule.Situation) error {
+	defer knob.Span("control/warden.DepositBeforeCutover")()
 	target := now.Sides.Target
 	if target.As.Holder == nil || now.State.Live != side.Source {
 		return nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/tidemark/tidemark/internal/base/knob"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/plan"
@@ -89,6 +90,7 @@ func (w *Warden) inspectRecord(ctx context.Context, enough func(standing.Shard) 
 // Vouch fails, before a switch, unless a side is the store that it was and shows that it has lost nothing. It acts on a loss.
 // The live side must also hold all that the standby says replay has applied.
 func (w *Warden) Vouch(ctx context.Context, now schedule.Situation, role side.Role) error {
+	defer knob.Span("control/warden.Vouch")()
 	return duty.Persevere(ctx, now.Sides.Side(role), func() error {
 		verdict, err := (&round{Warden: w, now: now, question: standing.Question{Also: standing.HistoryOf(role)}}).run(ctx)
 		return errors.Join(verdict.Doubt(role), verdict.Doubt(role.Other()), err)

@@ -101,3 +101,9 @@ func (p *Process) PID() int { return p.command.Process.Pid }
 
 // DataDir returns where a mongod keeps its files.
 func (p *Process) DataDir() string { return p.argv[slices.Index(p.argv, "--dbpath")+1] }
+
+// Log returns what the process has printed.
+func (p *Process) Log() string {
+	text, _ := os.ReadFile(p.logPath)
+	return string(text)
+}
