@@ -90,7 +90,7 @@ func steadily(ctx context.Context, t *trial, m *tidemark, source rowStore, targe
 		if path := os.Getenv("KNOBS"); path != "" {
 			_ = os.WriteFile(path, []byte(step), 0o600)
 		}
-		if err := retry.Sleep(ctx, 3*time.Second); err != nil {
+		if err := retry.Sleep(ctx, map[bool]time.Duration{false: 3 * time.Second}[strings.HasPrefix(step, "probe")]); err != nil {
 			return err
 		}
 		elapsed, before := t.stopwatch(step, m.label(), m.pids), load.written.Load()

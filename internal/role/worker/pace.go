@@ -90,11 +90,13 @@ func (r *pacedReader) pace(_ context.Context, bytes int) error {
 	return nil
 }
 
-// yielding makes a handler give way on the side that was not scanned.
-func (r *pacedReader) yielding(handle snapshot.Handler) snapshot.Handler {
+// yielding makes the work on a chunk give way on the side that was not scanned.
+func (r *pacedReader) yielding(divide snapshot.Divider) snapshot.Divider {
 	giveWay := r.worker.pacer.Yielding
 	if r.live {
 		giveWay = r.worker.pacer.StandingAside
 	}
-	return func(ctx context.Context, chunk side.Chunk) (plan.Tally, error) { return handle(giveWay(ctx), chunk) }
+	return func(ctx context.Context, chunk side.Chunk) ([]snapshot.Share, error) {
+		return divide(giveWay(ctx), chunk)
+	}
 }
