@@ -119,6 +119,8 @@ type TaskReport struct {
 	Shed  []side.Range `json:"shed,omitempty"`
 	Done  bool         `json:"done,omitempty"`
 	Fault *plan.Fault  `json:"fault,omitempty"`
+	// Waiting says that a sweep has read all its range, and needs no slot for the second look at its suspects.
+	Waiting bool `json:"waiting,omitempty"`
 	// Limit is what a task of the copy waits for at this moment.
 	Limit Wait `json:"limit,omitempty"`
 	Health

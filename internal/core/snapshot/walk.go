@@ -1,12 +1,14 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -26,6 +28,8 @@ type Progress struct {
 	Rest side.Range
 	Shed []side.Range
 	Done bool
+	// Waiting says that every chunk has been handled, and only what was left for Later remains.
+	Waiting bool
 }
 
 // Walk is one pass over one range.
@@ -34,6 +38,10 @@ type Walk struct {
 	ahead int
 	// scanBytes bounds one scan.
 	scanBytes int
+	// room is for the work that handlers leave for Later.
+	room *semaphore.Weighted
+	// Changed, if set, is called when the walk begins Waiting.
+	Changed func()
 
 	mu       sync.Mutex
 	progress Progress
@@ -42,7 +50,7 @@ type Walk struct {
 
 // NewWalk returns a walk that has yet to start, and will have up to so many chunks in flight.
 func NewWalk(r side.Range, chunks int) *Walk {
-	return &Walk{ahead: chunks, scanBytes: scanBytes, progress: Progress{Rest: r}}
+	return &Walk{ahead: chunks, scanBytes: scanBytes, room: semaphore.NewWeighted(laterBytes), progress: Progress{Rest: r}}
 }
 
 // Progress returns how far the walk has come.
@@ -69,10 +77,11 @@ func (w *Walk) takeShed() bool {
 	return shed
 }
 
-// stride is one move of a walk's progress. It counts once done is closed.
+// stride is one move of a walk's progress. It leaves the window once handled is closed, and counts once done is.
 type stride struct {
 	Progress
-	done chan struct{}
+	later         later
+	handled, done chan struct{}
 }
 
 // Run scans what remains, in chunks as request describes them, and hands each
@@ -80,13 +89,15 @@ type stride struct {
 // that were in flight.
 func (w *Walk) Run(ctx context.Context, reader side.Scanner, request side.ScanRequest, pace Pacer, handle Handler) error {
 	group, ctx := errgroup.WithContext(ctx)
-	strides := make(chan *stride, w.ahead-1)
-	group.Go(func() error { return w.record(ctx, strides) })
+	strides, waiting := make(chan *stride, w.ahead-1), make(chan *stride, mostWaiting)
+	defer w.setWaiting(false)
+	group.Go(func() error { return w.retire(ctx, strides, waiting) })
+	group.Go(func() error { return w.record(ctx, waiting) })
 	group.Go(func() error {
 		defer close(strides)
 		request.Range = w.Progress().Rest
 		for last := false; !last; {
-			next := &stride{done: make(chan struct{})}
+			next := &stride{later: later{walk: ctx, room: w.room}, handled: make(chan struct{}), done: make(chan struct{})}
 			select {
 			case strides <- next:
 			case <-ctx.Done():
@@ -97,7 +108,7 @@ func (w *Walk) Run(ctx context.Context, reader side.Scanner, request side.ScanRe
 				return err
 			}
 			request.Range, last = next.Rest, next.Done
-			group.Go(func() error { return next.finish(ctx, chunk, handle) })
+			group.Go(func() error { return next.handle(ctx, group, chunk, handle) })
 			if err := pace(ctx, unpaid); err != nil {
 				return err
 			}
@@ -171,14 +182,59 @@ func bytesOf(entries []side.Entry) (bytes int) {
 	return bytes
 }
 
-func (s *stride) finish(ctx context.Context, chunk side.Chunk, handle Handler) error {
-	tally, err := handle(ctx, chunk)
-	if err != nil {
-		return err
-	}
+// handle leaves the wait for the later work to another goroutine, which does not keep the chunk in memory.
+func (s *stride) handle(ctx context.Context, group *errgroup.Group, chunk side.Chunk, handle Handler) error {
+	tally, err := handle(context.WithValue(ctx, laterKey{}, &s.later), chunk)
 	s.Tally.Add(tally)
-	close(s.done)
+	switch {
+	case s.later.begun.Load():
+		group.Go(func() error { return s.end(err, s.later.group.Wait()) })
+	case err == nil:
+		close(s.done)
+	}
+	if err == nil {
+		close(s.handled)
+	}
+	return err
+}
+
+func (s *stride) end(failures ...error) error {
+	err := cmp.Or(failures...)
+	if err == nil {
+		close(s.done)
+	}
+	return err
+}
+
+// retire takes the strides out of the window, in their order.
+func (w *Walk) retire(ctx context.Context, strides <-chan *stride, waiting chan<- *stride) error {
+	defer close(waiting)
+	begun := false
+	for s := range strides {
+		select {
+		case <-s.handled:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		select {
+		case waiting <- s:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if begun = begun || s.later.begun.Load(); begun && s.Done {
+			w.setWaiting(true)
+		}
+	}
 	return nil
+}
+
+func (w *Walk) setWaiting(waiting bool) {
+	w.mu.Lock()
+	w.progress.Waiting = waiting
+	w.mu.Unlock()
+	if waiting && w.Changed != nil {
+		w.Changed()
+	}
 }
 
 func (w *Walk) record(ctx context.Context, strides <-chan *stride) error {

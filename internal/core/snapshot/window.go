@@ -40,6 +40,7 @@ type Window struct {
 	ChunkBytes, Chunks int
 	scanBytes          int
 
+	later *semaphore.Weighted
 	loads *semaphore.Weighted
 	parts []*semaphore.Weighted
 	// Of the parts of chunks that have their turn, some are held for replay, and the rest are loading.
@@ -51,7 +52,7 @@ func (w *Window) WaitsForReplay() bool { return w.held.Load() > w.loading.Load()
 
 // NewWindow returns the window of a worker with so many slots and cores, between sides with these layouts.
 func NewWindow(source, target side.Layout, slots, cores int) *Window {
-	w := &Window{scanBytes: scanBytes}
+	w := &Window{later: semaphore.NewWeighted(laterBytes), scanBytes: scanBytes}
 	wanted := max(partBytes*target.Shards, transactionBytes*target.Parts)
 	if source.Nodes == 0 {
 		wanted = max(wanted, databaseChunkBytes)
@@ -75,7 +76,7 @@ func NewWindow(source, target side.Layout, slots, cores int) *Window {
 // NewWalk returns a walk within the window.
 func (w *Window) NewWalk(r side.Range) *Walk {
 	walk := NewWalk(r, w.Chunks)
-	walk.scanBytes = w.scanBytes
+	walk.scanBytes, walk.room = w.scanBytes, w.later
 	return walk
 }
 

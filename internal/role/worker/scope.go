@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/replay"
@@ -21,6 +23,7 @@ type scope struct {
 	checker verify.Checker
 	tracker *replay.Tracker
 	window  *snapshot.Window
+	looks   *semaphore.Weighted
 	copies  bottleneck
 	// recordForeign makes foreign writes durable.
 	recordForeign func(context.Context, []plan.ForeignWrite) error
@@ -65,6 +68,7 @@ func (w *worker) newScope(sides *plan.Sides) *scope {
 	return &scope{
 		sides: sides, epoch: w.state.Epoch, tracker: replay.NewTracker(direction),
 		window:        snapshot.NewWindow(sides.Source.Layout(), sides.Target.Layout(), w.slotsFor(sides), runtime.GOMAXPROCS(0)),
+		looks:         semaphore.NewWeighted(int64(looksPerSlot * w.slotsFor(sides))),
 		recordForeign: w.foreignRecorder(api.ForeignReport{Migration: sides.Migration, Epoch: w.state.Epoch}),
 		checker: verify.Checker{
 			Direction: direction, Bytes: &w.checked,

@@ -43,7 +43,7 @@ func (w *worker) obeyTasks(ctx context.Context, orders []api.TaskOrder) {
 		if t == nil {
 			w.runs++
 			t = &task{order: order, run: w.runs, window: w.scope.window, walk: w.scope.window.NewWalk(order.Task.Range)}
-			t.reported = t.walk.Progress()
+			t.reported, t.walk.Changed = t.walk.Progress(), w.news.Raise
 			w.tasks[order.Claim] = t
 			t.start(ctx, w, order.Task.Name(), w.work(t))
 		}
@@ -62,7 +62,7 @@ func (w *worker) work(claim *task) func(context.Context) error {
 	// The bytes that a sweep reads are counted in its tally.
 	checker.Bytes, checker.Only = new(atomic.Int64), job.Only[t.Table]
 	direction, sweeper := checker.Direction, verify.Sweeper{Checker: checker, Table: table, Repair: job.Repair}
-	sweeper.Accuse = w.scope.tracker.Behind(sweeper.SecondLook(w.accuser(api.Accusation{Migration: w.scope.sides.Migration, Patient: true})))
+	sweeper.Accuse = w.scope.afterReplay(sweeper.SecondLook(w.accuser(api.Accusation{Migration: w.scope.sides.Migration, Patient: true})))
 
 	// On real databases each watermark costs a write, and a sweep needs none.
 	sample, began := t.Kind != plan.CopyRows && !direction.ComparesRanges() && direction.Standby.Layout().Shards == 1, side.Positions{}
@@ -132,7 +132,7 @@ func (t *task) report() api.TaskReport {
 	t.reported = progress
 	return api.TaskReport{
 		ID: t.order.Task.ID, Claim: t.order.Claim, Run: t.run, Fault: t.fault.Swap(nil), Limit: t.limit(),
-		Tally: progress.Tally, Rest: progress.Rest, Shed: progress.Shed, Done: progress.Done, Health: t.health(moved),
+		Tally: progress.Tally, Rest: progress.Rest, Shed: progress.Shed, Done: progress.Done, Waiting: progress.Waiting, Health: t.health(moved),
 	}
 }
 

@@ -31,6 +31,8 @@ type task struct {
 	owner     *worker
 	shedAsked int
 	since     time.Time
+	// waiting is its owner's word that it has nothing left to read.
+	waiting bool
 }
 
 // Planned reports whether a job's tasks have been made.
@@ -175,7 +177,7 @@ func (t *task) giveTo(w *worker) {
 	if t.owner != nil {
 		delete(t.owner.tasks, t.ID)
 	}
-	if t.owner, t.since = w, time.Now(); w != nil {
+	if t.owner, t.since, t.waiting = w, time.Now(), false; w != nil {
 		w.tasks[t.ID] = t
 	}
 }
@@ -208,7 +210,7 @@ func (b *Board) takeTaskReports(w *worker, reports []api.TaskReport) (faults []F
 		for _, part := range r.Shed[t.Shed:] {
 			b.add(plan.Task{Job: t.Job, Kind: t.Kind, Table: t.Table, Side: t.Side, Range: part, Low: t.Low, Node: t.Node})
 		}
-		t.Range, t.Tally, t.Shed = r.Rest, r.Tally, len(r.Shed)
+		t.Range, t.Tally, t.Shed, t.waiting = r.Rest, r.Tally, len(r.Shed), r.Waiting
 		if r.Done {
 			b.remove(t)
 		}
@@ -257,6 +259,8 @@ func (b *Board) scans() (running map[int]int, most int) {
 func (w *worker) taken() (tiny int) {
 	for _, t := range w.tasks {
 		switch {
+		case t.waiting:
+			tiny++
 		case !t.Small:
 			tiny += tinyPerSlot
 		case t.Bytes > tinyBytes:
@@ -308,7 +312,7 @@ func (b *Board) splitStragglers() {
 	for _, w := range b.present() {
 		idle += w.room() / tinyPerSlot
 		for _, t := range w.tasks {
-			if t.Job != repeated && time.Since(t.since) > stragglerTime+2*b.interval() {
+			if t.Job != repeated && !t.waiting && time.Since(t.since) > stragglerTime+2*b.interval() {
 				stragglers = append(stragglers, t)
 			}
 		}
