@@ -17,6 +17,8 @@ const (
 	// These are from linux/ioprio.h.
 	ioprioWhoThread = 1
 	ioprioIdle      = 3 << 13
+
+	timerSlack = time.Millisecond
 )
 
 // Become moves every thread of this process into the idle classes, for good. Later threads inherit them.
@@ -97,4 +99,14 @@ func Self(ctx context.Context) *exec.Cmd {
 	command := exec.CommandContext(ctx, "/proc/self/exe")
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return command
+}
+
+// Start starts a process whose timers may be timerSlack late. Go's monitor thread would otherwise wake
+// every 20 µs, on the little time that the process has. The caller is locked to its thread.
+func Start(command *exec.Cmd) error {
+	// The process inherits this thread's slack, and works with any.
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0)
+	err := command.Start()
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0)
+	return err
 }

@@ -21,6 +21,9 @@ func Self(ctx context.Context) *exec.Cmd {
 	return exec.CommandContext(ctx, path)
 }
 
+// Start starts a command.
+func Start(command *exec.Cmd) error { return command.Start() }
+
 // seat stays as it is, since a lower priority could not be taken back.
 type seat struct{}
 

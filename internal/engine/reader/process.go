@@ -43,7 +43,7 @@ func Command(args []string) Launcher {
 		defer runtime.UnlockOSThread()
 		command := idle.Self(ctx)
 		command.Args, command.ExtraFiles, command.Stderr = args, link[:], os.Stderr
-		if err := errors.Join(command.Start(), link[0].Close(), link[1].Close()); err != nil {
+		if err := errors.Join(idle.Start(command), link[0].Close(), link[1].Close()); err != nil {
 			return err
 		}
 		_ = idle.Lower(command.Process.Pid) // The reader does this too, but only after 50 ms of starting up.
