@@ -168,7 +168,12 @@ func TestTheCapHoldsTheCopyAndStatusSaysWhy(t *testing.T) {
 	if s := r.Status(); s.Ready || s.Throttle.BytesPerSecond != 1 || s.Throttle.MaxSlowdownPercent != 25 || !strings.Contains(s.Throttle.Reason, "cap") {
 		t.Fatalf("under a cap of a byte a second: ready %v, %+v", s.Ready, s.Throttle)
 	}
-	r.Must("throttle", "--max-rate", "0", "--max-slowdown", "off")
+	r.Must("throttle", "--max-rate", "0", "--max-slowdown", "off", "--hold", "1h")
+	r.Barrier()
+	if s := r.Status(); s.Ready || s.Throttle.BytesPerSecond != 1 || !strings.Contains(s.Throttle.Reason, "hold") {
+		t.Fatalf("under a hold: ready %v, %+v", s.Ready, s.Throttle)
+	}
+	r.Must("throttle", "--hold", "100ms")
 	r.Ready()
 	if s := r.Status(); s.Throttle.BytesPerSecond != 0 || s.Throttle.MaxSlowdownPercent != 0 || !strings.Contains(s.History[0].By, "@") {
 		t.Errorf("with no limit: %+v, after %+v", s.Throttle, s.History[0])

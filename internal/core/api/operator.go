@@ -227,6 +227,8 @@ type Adjustment struct {
 	MaxSlowdownPercent *int `json:"max_slowdown_percent,omitempty"`
 	// FinishWithin is how long from now the copy and the sweep may take. 0 sets no time.
 	FinishWithin *time.Duration `json:"finish_within,omitempty"`
+	// Hold is how long from now copy, sweep and scrub stand still, up to plan.LongestHold. 0 lets them go on.
+	Hold *time.Duration `json:"hold,omitempty"`
 }
 
 // WaiveRequest names indexes, constraints or policies of the source.

@@ -98,7 +98,12 @@ type State struct {
 	MaxSlowdownPercent int `json:"max_slowdown_percent,omitempty"`
 	// FinishWithin is how long after Started the copy and the sweep are to end, or 0.
 	FinishWithin time.Duration `json:"finish_within,omitempty"`
+	// HeldUntil is when the operator's latest hold on copy, sweep and scrub ends.
+	HeldUntil time.Time `json:"held_until,omitzero"`
 }
+
+// LongestHold keeps a monitor that has died from stopping the work for good.
+const LongestHold = time.Hour
 
 // OldestCursors is the first generation whose cursors say what the live side must have. A restore of the standby can bring earlier ones back.
 func (s *State) OldestCursors() uint64 { return max(s.History, s.Origin.Generation) }

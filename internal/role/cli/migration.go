@@ -88,6 +88,13 @@ func (s Session) Throttle(ctx context.Context, adjustment api.Adjustment) error 
 	default:
 		done = append(done, fmt.Sprintf("The copy and the sweep are paced to end within %s.", human.Duration(within.Seconds())))
 	}
+	switch hold := adjustment.Hold; {
+	case hold == nil:
+	case *hold == 0:
+		done = append(done, "The hold is lifted.")
+	default:
+		done = append(done, fmt.Sprintf("The copy and the proof stand still for %s. Replay goes on.", human.Duration(hold.Seconds())))
+	}
 	return Command(ctx, s, api.Adjust, adjustment, strings.Join(done, " "))
 }
 

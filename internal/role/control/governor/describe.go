@@ -55,7 +55,7 @@ func (g *Governor) Describe(state *plan.State, remainingSeconds float64) (api.Pr
 	if len(state.Jobs) == 0 && g.demand.Busy && rate.BytesPerSecond > 0 {
 		rate.BytesPerSecond = max(rate.BytesPerSecond, g.paceRepeat(rate).BytesPerSecond)
 	}
-	rate = rate.CappedAt(float64(state.MaxBytesPerSecond))
+	rate = rate.CappedAt(capOf(state))
 	t := api.Throttle{
 		BytesPerSecond: rate.BytesPerSecond, UsedBytesPerSecond: float64(g.used),
 		Reason: cmp.Or(g.exemption(), string(g.budget.decision.Reason)), MaxSlowdownPercent: state.MaxSlowdownPercent,
@@ -63,6 +63,8 @@ func (g *Governor) Describe(state *plan.State, remainingSeconds float64) (api.Pr
 		Aside: rate.Aside && !rate.Capped,
 	}
 	switch {
+	case isHeld(state):
+		t.Reason = "the operator's hold, until " + state.HeldUntil.Format(time.DateTime+" MST")
 	case rate.Capped:
 		t.Reason = "the operator's cap"
 	case state.MaxSlowdownPercent == 0:
@@ -101,6 +103,8 @@ func (g *Governor) describeEnd(state *plan.State, remainingSeconds float64, prod
 	switch left := (s.Within - s.Elapsed).Seconds(); {
 	case s.Within > 0 && left <= 0:
 		t.GivesWay, t.Advice = "finish_within", "its time has passed; set another with `tidemark throttle --finish-within`"
+	case s.Within > 0 && isHeld(state):
+		t.GivesWay, t.Advice = "finish_within", "the work stands still while it is held; `tidemark throttle --hold 0` lifts that"
 	case s.Within > 0 && limit > 0 && s.Left/limit > left:
 		t.GivesWay, t.Advice = "finish_within", fmt.Sprintf("it needs %s/s; raise the cap with `tidemark throttle --max-rate`", human.Size(s.Needed()))
 	case s.Within > 0 && remainingSeconds > left && t.UsedBytesPerSecond < s.Left/left:

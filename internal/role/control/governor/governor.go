@@ -31,6 +31,8 @@ type Governor struct {
 	// epoch is when tick 0 began.
 	epoch                 time.Time
 	scrubPacer, taskPacer throttle.Pacer
+	// taskRate gives taskPacer's rate, for the latest work that it paced.
+	taskRate atomic.Pointer[func(*plan.State) throttle.Rate]
 	// These count the bytes of the current tick.
 	taskBytes, scrubBytes atomic.Int64
 	// taskTime is how long the tasks' reads took.
@@ -90,11 +92,19 @@ func (g *Governor) PaceScrub(ctx context.Context, maxBytes int, step func(pieceB
 
 // PaceTask is PaceScrub for bulk work that the leader does itself. That gets a worker's share of the brake's budget.
 func (g *Governor) PaceTask(ctx context.Context, maxBytes int, step func(pieceBytes int) int64) error {
-	return g.paceAt(ctx, g.workerRate(g.term.Latest().State), func() int64 { return step(g.taskPacer.PieceBytes(maxBytes)) })
+	return g.paceAt(ctx, g.term.Latest().State, g.workerRate, func() int64 { return step(g.taskPacer.PieceBytes(maxBytes)) })
 }
 
-func (g *Governor) paceAt(ctx context.Context, rate throttle.Rate, step func() int64) error {
-	g.taskPacer.SetRate(rate)
+// repace lets the leader's own work, which may be waiting under a cap or a hold, feel that it has been lifted.
+func (g *Governor) repace(state *plan.State) {
+	if rate := g.taskRate.Load(); rate != nil {
+		g.taskPacer.SetRate((*rate)(state))
+	}
+}
+
+func (g *Governor) paceAt(ctx context.Context, state *plan.State, rate func(*plan.State) throttle.Rate, step func() int64) error {
+	g.taskRate.Store(&rate)
+	g.repace(state)
 	charged, err := g.taskPacer.Admit(ctx)
 	if err != nil {
 		return err
@@ -148,6 +158,7 @@ func (g *Governor) govern() duty.Round {
 		}
 		tick += int(g.since(tick) / throttle.Tick)
 		g.step(now.State, g.term.Board.Demand(), g.term.Board.Replication(), tick, probes)
+		g.repace(now.State)
 		tick, ended = tick+1, false
 		return -g.since(tick), nil
 	}
@@ -187,11 +198,21 @@ func (g *Governor) step(state *plan.State, demand schedule.Demand, replication s
 	g.budget.step(t)
 	g.floor = g.schedule(state).Floor()
 
-	scrubRate := throttle.Rate{}.CappedAt(float64(state.MaxBytesPerSecond))
+	scrubRate := throttle.Rate{}.CappedAt(capOf(state))
 	if demand.Busy {
 		scrubRate = scrubRate.Part(scrubShare)
 	}
 	g.scrubPacer.SetRate(scrubRate)
+}
+
+func isHeld(state *plan.State) bool { return time.Now().Before(state.HeldUntil) }
+
+// capOf is the operator's cap in bytes a second, or 0. A hold is the least cap that there is.
+func capOf(state *plan.State) float64 {
+	if isHeld(state) {
+		return 1
+	}
+	return float64(state.MaxBytesPerSecond)
 }
 
 // Scarce reports that tasks run, under the brake.
@@ -229,7 +250,7 @@ func (g *Governor) rate(state *plan.State) (rate throttle.Rate) {
 func (g *Governor) workerRate(state *plan.State) throttle.Rate {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	limit := float64(state.MaxBytesPerSecond)
+	limit := capOf(state)
 	rate := g.rate(state)
 	if len(state.Jobs) == 0 {
 		rate = g.paceRepeat(rate)

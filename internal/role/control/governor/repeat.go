@@ -21,6 +21,9 @@ func (g *Governor) paceRepeat(rate throttle.Rate) throttle.Rate {
 
 // ToScrubSooner says what would shorten the period of the search for silent damage.
 func (g *Governor) ToScrubSooner(state *plan.State) string {
+	if isHeld(state) {
+		return "lift the hold with `tidemark throttle --hold 0`"
+	}
 	if g.workerRate(state).Capped {
 		return "raise the cap with `tidemark throttle --max-rate`"
 	}

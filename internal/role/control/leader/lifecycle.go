@@ -199,10 +199,7 @@ func (l *Leader) afterEnd(ctx context.Context, state *plan.State) error {
 
 // Adjust implements api.Adjust.
 func (l *Leader) Adjust(ctx context.Context, adjustment api.Adjustment) (api.Nothing, error) {
-	if within := adjustment.FinishWithin; within != nil && *within > 0 {
-		adjustment.FinishWithin = new(time.Since(l.term.Latest().Started) + *within)
-	}
-	_, err := l.term.Apply(ctx, migration.Adjusted(adjustment))
+	_, err := l.term.Apply(ctx, migration.Adjusted{Adjustment: adjustment, At: time.Now()})
 	if paused := adjustment.Paused; err == nil && paused != nil && !*paused {
 		l.term.Progress.Restart()
 	}

@@ -204,8 +204,11 @@ func (e PasswordsChanged) apply(c *Change) error {
 	return nil
 }
 
-// Adjusted pauses, resumes or caps a migration. Its FinishWithin counts from the migration's start.
-type Adjusted api.Adjustment
+// Adjusted pauses, resumes, holds or caps a migration.
+type Adjusted struct {
+	api.Adjustment
+	At time.Time
+}
 
 func (e Adjusted) apply(c *Change) error {
 	if c.Stage != plan.Running {
@@ -224,10 +227,23 @@ func (e Adjusted) apply(c *Change) error {
 	}
 	if within := e.FinishWithin; within != nil {
 		note := "lifted the time to finish"
-		if *within != 0 {
-			note = "set the time to finish to " + c.Started.Add(*within).Format(time.DateTime+" MST")
+		if c.FinishWithin = *within; *within > 0 {
+			c.FinishWithin += e.At.Sub(c.Started)
+			note = "set the time to finish to " + c.Started.Add(c.FinishWithin).Format(time.DateTime+" MST")
 		}
-		c.FinishWithin, notes = *within, append(notes, note)
+		notes = append(notes, note)
+	}
+	if hold := e.Hold; hold != nil {
+		// A monitor renews its hold every few seconds, which is no news.
+		switch held := c.HeldUntil.After(e.At); {
+		case *hold < 0 || *hold > plan.LongestHold:
+			return errors.New("a hold lasts an hour at most; renew it to hold for longer")
+		case *hold > 0 && !held:
+			notes = append(notes, "held the copy and the proof")
+		case *hold == 0 && held:
+			notes = append(notes, "lifted the hold")
+		}
+		c.HeldUntil = e.At.Add(*hold).UTC()
 	}
 	if c.MaxBytesPerSecond < 0 || c.MaxSlowdownPercent < 0 || c.FinishWithin < 0 {
 		return errors.New("the rate, the slowdown and the time to finish cannot be negative")

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
@@ -46,7 +47,7 @@ func TestANodeThatWakesInTheNextAttemptDecidesNothing(t *testing.T) {
 
 func TestNoAttemptBeginsOnceTheMigrationHasChanged(t *testing.T) {
 	for _, change := range []migration.Event{
-		ready(t).recopy("a"), migration.SweepAsked{Request: "x"}, migration.Adjusted{Paused: new(true)}, migration.Aborted{}, ready(t).begin("another"),
+		ready(t).recopy("a"), migration.SweepAsked{Request: "x"}, migration.Adjusted{Adjustment: api.Adjustment{Paused: new(true)}}, migration.Aborted{}, ready(t).begin("another"),
 	} {
 		s := ready(t)
 		begun := s.begin("")
