@@ -127,9 +127,9 @@ func (n *Network) dial(name, address string, more ...grpc.DialOption) (*grpc.Cli
 	}
 	security := insecure.NewCredentials()
 	if n.identity != nil {
-		security = credentials.NewTLS(n.TLS())
+		security = xg(credentials.NewTLS(n.TLS()))
 	} else if n.guardsToken() {
-		security = credentials.NewTLS(uncheckedTLS())
+		security = xg(credentials.NewTLS(uncheckedTLS()))
 	}
 	conn, err := grpc.NewClient("passthrough:///"+address, append(more,
 		grpc.WithTransportCredentials(security), grpc.WithNoProxy(), grpc.WithPerRPCCredentials(n.bearer()),
@@ -171,9 +171,9 @@ func (n *Network) Listen(ctx context.Context, address string) (net.Listener, err
 func (n *Network) NewServer() *grpc.Server {
 	security := insecure.NewCredentials()
 	if n.identity != nil {
-		security = credentials.NewTLS(n.ServerTLS())
+		security = xg(credentials.NewTLS(n.ServerTLS()))
 	} else if n.token != "" {
-		security = n.eitherWayCredentials()
+		security = xg(n.eitherWayCredentials())
 	}
 	return grpc.NewServer(
 		grpc.NumStreamWorkers(streamWorkers), grpc.ForceServerCodecV2(bulk.Codec()), grpc.InTapHandle(n.admitCall),

@@ -60,7 +60,7 @@ func (s fileServer[T]) List(_ context.Context, checkpoint *readerpb.Checkpoint) 
 // Read implements readerpb.FilesServer.
 func (s fileServer[T]) Read(_ context.Context, request *readerpb.ReadRequest) (*readerpb.ReadReply, error) {
 	s.shelf.showLife()
-	if request.Bytes > maxRunPages*pageBytes {
+	if int64(request.Bytes) > maxRunPages*pageBytes {
 		return nil, fmt.Errorf("a read is of at most %d bytes", maxRunPages*pageBytes)
 	}
 	if !filepath.IsLocal(request.Name) {

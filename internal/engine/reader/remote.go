@@ -6,6 +6,9 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+"os"
+"strconv"
+"cmp"
 	"slices"
 	"sync"
 
@@ -17,7 +20,6 @@ import (
 const (
 	// A file is fetched in runs of pages. A run that follows another is four times as long, up to maxRunPages, so
 	// that a small table costs a page and a large one few calls.
-	pageBytes, maxRunPages = 128 << 10, 8
 	// The process keeps the latest keptBytes that it has fetched.
 	keptBytes = 32 << 20
 )
@@ -167,3 +169,6 @@ func (rs *runs) add(r *run) {
 		rs.order, rs.bytes = rs.order[1:], rs.bytes-len(oldest.content)
 	}
 }
+var xp, _ = strconv.ParseInt(os.Getenv("XPAGE"), 10, 64)
+var pageBytes = cmp.Or(xp, 128) << 10
+var maxRunPages = (1<<20)/pageBytes
