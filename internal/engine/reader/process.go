@@ -10,6 +10,7 @@ import (
 	"sync"
 	"syscall"
 	"time"
+"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/internal/base/idle"
 )
@@ -41,6 +42,10 @@ func Command(args []string) Launcher {
 	return func(ctx context.Context, link Link) error {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
+		if os.Getenv("XSLACK") != "" {
+			_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1e6, 0, 0, 0)
+			defer unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0)
+		}
 		command := idle.Self(ctx)
 		command.Args, command.ExtraFiles, command.Stderr = args, link[:], os.Stderr
 		if err := errors.Join(command.Start(), link[0].Close(), link[1].Close()); err != nil {

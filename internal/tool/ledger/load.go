@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 "os"
+"sync/atomic"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/base/latency"
