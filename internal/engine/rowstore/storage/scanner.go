@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/grpc"
 
+	"github.com/tidemark/tidemark/internal/core/throttle/yield"
 	"github.com/tidemark/tidemark/internal/engine/reader"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
@@ -20,7 +21,8 @@ const wideRowBytes = 2 << 10
 type Scanner struct {
 	mirrors map[*wire.Node]*reader.Mirror[*checkpoint]
 	// wide has the ids of the tables whose rows have lost over wideRowBytes each by abridging.
-	wide sync.Map
+	wide   sync.Map
+	speeds speeds
 }
 
 // NewScanner returns the scanner of a store with these groups.
@@ -34,21 +36,23 @@ func NewScanner(groups wire.Groups) *Scanner {
 	return s
 }
 
-// Scan is wire.Scan, but one that gives way tries the copies' readers first. Those are slow by design, so it is not hedged there.
+// Scan is wire.Scan, but one that gives way tries the copies' readers first, from the fastest on. Those are slow by design, so it is not hedged there.
 func (s *Scanner) Scan(ctx context.Context, g *wire.Group, request *rowpb.ScanRequest) (*rowpb.ScanReply, error) {
 	scan := s.scanFiles
 	if _, wide := s.wide.Load(request.Span.GetTable()); wide && len(request.Abridge) > 0 && !request.Sums || request.Sums && os.Getenv("XIN") != "" {
 		scan = scanInReader
 	}
-	for _, node := range g.Order() {
-		if reply, done := scan(ctx, node, request); done {
-			if !reply.Sums && reply.Omitted > wideRowBytes*uint64(reply.Count) {
-				s.wide.Store(request.Span.GetTable(), nil)
-			}
-			return reply, nil
-		}
+	var reply *rowpb.ScanReply
+	if !yield.Asked(ctx) || !s.speeds.try(g.Nodes, func(node *wire.Node) (done bool) {
+		reply, done = scan(ctx, node, request)
+		return done
+	}) {
+		return wire.Scan(ctx, g, request)
 	}
-	return wire.Scan(ctx, g, request)
+	if !reply.Sums && reply.Omitted > wideRowBytes*uint64(reply.Count) {
+		s.wide.Store(request.Span.GetTable(), nil)
+	}
+	return reply, nil
 }
 
 // scanFiles reads the node's files in this process.

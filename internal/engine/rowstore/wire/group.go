@@ -27,6 +27,9 @@ type Node struct {
 	shunnedUntil atomic.Int64
 }
 
+// Shunned reports that the node has lately failed a call, or been overtaken.
+func (n *Node) Shunned() bool { return n.shunnedUntil.Load() > time.Now().UnixNano() }
+
 // dueProbe picks, each time a shunned node's time is up, the one call that
 // finds out whether it has recovered.
 func (n *Node) dueProbe(now int64) bool {
