@@ -42,6 +42,14 @@ func (s *Scanner) Scan(ctx context.Context, g *wire.Group, request *rowpb.ScanRe
 	if _, wide := s.wide.Load(request.Span.GetTable()); wide && len(request.Abridge) > 0 && !request.Sums || request.Sums && os.Getenv("XIN") != "" {
 		scan = scanInReader
 	}
+	if os.Getenv("XFAST") == "" {
+	for _, node := range g.Order() {
+		if reply, done := scan(ctx, node, request); done {
+			return reply, nil
+		}
+	}
+	return wire.Scan(ctx, g, request)
+	}
 	var reply *rowpb.ScanReply
 	if !yield.Asked(ctx) || !s.speeds.try(g.Nodes, func(node *wire.Node) (done bool) {
 		reply, done = scan(ctx, node, request)
