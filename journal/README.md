@@ -299,6 +299,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 
 ### Restores and failovers
 
+- [`accept-loss` failed when a rival had shelved the same copy](two-rivals-shelved-one-copy.md)
 - [A backup that was made before `ADD COLUMN` leaked an excluded column](a-backup-before-a-new-column-leaked.md)
 - [A clone passed for a store that was down](a-clone-passed-for-a-store-that-was-down.md)
 - [A closed PostgreSQL that went back in time served beside the live side](a-restored-standby-is-open.md)

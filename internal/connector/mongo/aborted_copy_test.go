@@ -7,6 +7,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
@@ -275,4 +276,17 @@ func TestNoCollectionIsMadeWhileADropOfItsViewMayYetCome(t *testing.T) {
 	f.nextWave("third", f.table).wantRefused(func(*side.Config) {}, `getCollection("accounts").drop()`)
 	f.run(f.admin, "drop", "accounts")
 	f.copying().copied().wantRows()
+}
+
+// The warden's round and an operator's command can both be shelving the same copy.
+func TestRivalsShelveOneCopy(t *testing.T) {
+	t.Parallel()
+	f := withStaleCopy(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25}), false)
+	f.okay(f.side.end(f.ctx, false))
+	var rivals errgroup.Group
+	for range 8 {
+		rivals.Go(func() error { return f.side.Shelve(f.ctx, &store.State{Migration: f.side.Config.Migration}) })
+	}
+	f.ok(rivals.Wait())
+	f.wantShelved(shape.AbortedShelf, 1)
 }

@@ -3,6 +3,7 @@ package shape
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -113,12 +114,25 @@ func shelfFor(st *store.State, catalog map[string]store.CatalogEntry, name strin
 }
 
 // Shelve shelves the copies that the stored state has, if it still names the migration that st does.
-func (s *Shaper) Shelve(ctx context.Context, st *store.State) error {
-	// The state is read second, so no collection in this catalog is a later migration's.
-	catalog, err := s.Catalog(ctx)
-	if err != nil {
-		return err
+// If a rival has moved one first, it begins again from what is there now.
+func (s *Shaper) Shelve(ctx context.Context, st *store.State) (lost error) {
+	var before map[string]store.CatalogEntry
+	for {
+		catalog, err := s.Catalog(ctx)
+		if err != nil {
+			return err
+		}
+		if lost != nil && maps.EqualFunc(before, catalog, func(a, b store.CatalogEntry) bool { return a.Type == b.Type }) {
+			return lost
+		}
+		if before, lost = catalog, s.shelveFrom(ctx, st, catalog); !store.HasCode(lost, store.CodeOtherCollection, store.CodeNamespaceExists) {
+			return lost
+		}
 	}
+}
+
+// shelveFrom reads the state after the catalog, so no collection in that is a later migration's.
+func (s *Shaper) shelveFrom(ctx context.Context, st *store.State, catalog map[string]store.CatalogEntry) error {
 	v, err := s.View(ctx)
 	if err != nil {
 		return err
