@@ -16,7 +16,7 @@ import (
 )
 
 // commits has each release that the tests of upgrades start from.
-var commits = map[string]string{"v0.2.0": "45c2524", "v0.3.0": "cdd95ac", "v0.4.0": "bad6edf3", "v0.5.0": "37a22117", "v0.6.0": "e5ac6cd4"}
+var commits = map[string]string{"v0.2.0": "45c2524", "v0.3.0": "cdd95ac", "v0.4.0": "bad6edf3", "v0.5.0": "37a22117", "v0.6.0": "e5ac6cd4", "v0.7.0": "e2f0a142"}
 
 // building keeps parallel tests from making one program at once.
 var building sync.Mutex

@@ -1,4 +1,5 @@
-// Command suite runs every test of the module within the machine's budget of cores, and sums the run up.
+// Command suite runs the module's tests within the machine's budget of cores, and sums the run up.
+// Without --all it leaves out those in test/large.txt.
 //
 // All packages start at once. In one that has rigs, each test waits for its own cores. Any other package waits for
 // its cores as a whole, is bound to them, and runs under the race detector.
@@ -7,6 +8,7 @@ package main
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"os"
@@ -34,12 +36,14 @@ type job struct {
 	flags []string
 	// cores is 0 if the tests wait for their own.
 	cores int
+	// skip matches the tests that are left out.
+	skip string
 }
 
 func (j job) String() string { return strings.Join(append([]string{j.pkg}, j.flags...), " ") }
 
 // raced is the job of a package that has no rigs.
-func raced(pkg string, cores int) job { return job{pkg, []string{"-race"}, cores} }
+func raced(pkg string, cores int) job { return job{pkg: pkg, flags: []string{"-race"}, cores: cores} }
 
 // bubbleCores is for a package that uses testing/synctest under the race detector. In Go 1.26 all the timers of a
 // bubble share one context of the detector, which crashes if two threads use that at once. It finds races with one too.
@@ -48,32 +52,38 @@ const bubbleCores = 1
 // exceptions has the longest first.
 var exceptions = []job{
 	// The simulation computes all the time, and ten times as long under the race detector.
-	{"test/sim", nil, 8},
-	{"test/sim", []string{"-race", "-short", "-seeds=10", "-skip=TestReplay"}, bubbleCores},
+	{pkg: "test/sim", cores: 8},
+	{pkg: "test/sim", flags: []string{"-race", "-short", "-seeds=10", "-skip=TestReplay"}, cores: bubbleCores},
 	// These start clusters of their own test program.
-	{"cmd/tidemark", []string{"-parallel=6"}, 6},
-	{"internal/tool/bench", nil, 4},
+	{pkg: "cmd/tidemark", flags: []string{"-parallel=6"}, cores: 6},
+	{pkg: "internal/tool/bench", cores: 4},
 	// These start the built-in stores' servers, which miss their elections' deadlines under the race detector.
-	{"internal/connector/docstore", nil, 3},
-	{"internal/connector/rowstore", nil, 3},
-	{"internal/role/gateway", nil, 2},
-	{"internal/tool/ledger", nil, 2},
+	{pkg: "internal/connector/docstore", cores: 3},
+	{pkg: "internal/connector/rowstore", cores: 3},
+	{pkg: "internal/role/gateway", cores: 2},
+	{pkg: "internal/tool/ledger", cores: 2},
 	// These import the budget, and have no rig.
 	raced("internal/tool/testbed/suite", 1),
 	raced("internal/tool/testbed/budget", bubbleCores),
 }
 
 func main() {
+	all := flag.Bool("all", false, "also run the tests in "+largeFile)
+	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
-	err := run(ctx)
+	err := run(ctx, *all)
 	if stop(); err != nil {
 		fmt.Fprintln(os.Stderr, "suite:", err)
 		os.Exit(1)
 	}
 }
 
-func run(ctx context.Context) error {
+func run(ctx context.Context, all bool) error {
 	began := time.Now()
+	large, err := readLarge(os.DirFS("."))
+	if err != nil {
+		return err
+	}
 	jobs, err := prepare(ctx)
 	if err != nil {
 		return err
@@ -83,6 +93,9 @@ func run(ctx context.Context) error {
 	var running sync.WaitGroup
 	load := watchLoad()
 	for i, j := range jobs {
+		if !all {
+			j.skip = large.pattern(j.pkg)
+		}
 		cores, release := budget.Cores(nil), func() {}
 		if j.cores > 0 {
 			if cores, release, err = budget.Machine().Take(ctx, float64(j.cores)); err != nil {
@@ -98,8 +111,15 @@ func run(ctx context.Context) error {
 	}
 	running.Wait()
 	fmt.Printf("\n%s\n", load())
-	if !summarize(os.Stdout, results, time.Since(began), budget.Machine().Cores()) {
+	passed := summarize(os.Stdout, results, time.Since(began), budget.Machine().Cores())
+	if !all {
+		fmt.Printf("\n%d tests were left out, which %s lists. --all runs them too.\n", large.count(), largeFile)
+	}
+	switch {
+	case !passed:
 		return errors.New("some tests failed")
+	case all:
+		return large.checkRan(results)
 	}
 	return nil
 }
@@ -166,7 +186,7 @@ func goOutput(ctx context.Context, args ...string) (string, error) {
 func (j job) run(ctx context.Context, cores budget.Cores) *result {
 	// A package's time includes its tests' waits, which are longer with fewer cores.
 	timeout := 2 * time.Hour * time.Duration(max(32/budget.Machine().Cores(), 1))
-	command := exec.CommandContext(ctx, "go", "test", "-json", "-count=1", "-timeout", timeout.String(), "./"+j.pkg)
+	command := exec.CommandContext(ctx, "go", "test", "-json", "-count=1", "-timeout", timeout.String(), "-skip", j.skip, "./"+j.pkg)
 	command.Env = os.Environ()
 	if j.cores > 0 {
 		// Most parallel tests here wait for timers, so more may run than there are cores.
