@@ -23,7 +23,7 @@ and are listed once the target is back. With --dry-run it says from when that wo
 	flags.DurationVar(&request.MaxPause, "max-pause", 0, "go ahead at any lag, and pause writes for up to this long in place of 5s")
 	flags.BoolVar(&request.AcceptUnchecked, "accept-unchecked", false, "do not wait for the search for foreign writes on the source; they are found afterwards")
 	flags.BoolVar(&request.AcceptDrift, "accept-drift", false, "open the source with its orphans and its own rows of mismatched keys, and keep the target's")
-	flags.StringArrayVar(&request.AcceptLoss, "accept-loss", nil, "leave behind the rows of this `table` that the source refuses, for stranded to list, or with --without-target the last writes of the target; can be repeated")
+	flags.StringArrayVar(&request.AcceptLoss, "accept-loss", nil, "leave behind the rows of this `table` that the source refuses, for stranded to list, or with --without-target the last writes of the target, or all that the source lacks of a new or halted table; can be repeated")
 	flags.StringSliceVar(&request.WithoutRouters, "without-router", nil, "do not wait for the mongos at `HOST:PORT`; what it takes later is a foreign write; can be repeated")
 	flags.BoolVar(&request.WithoutTarget, "without-target", false, "do not wait for the target, and strand the writes that have not reached the source")
 	skip := flags.Int64("skip-numbers", api.UsualSkip, "with --without-target, how many numbers each sequence passes over, up to a tenth of those that it has left")

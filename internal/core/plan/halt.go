@@ -93,8 +93,9 @@ func (h *Halt) String() string {
 	}
 	switch h.Cause {
 	case LiveDataLost:
-		return fmt.Sprintf("the %[1]s, which is live, has lost data (shard %[3]d: %[4]s), and the %[2]s may hold the only copy; save what you need from the %[2]s, then run `tidemark recopy --accept-loss %[1]s` to make it equal to the %[1]s as it now is",
-			h.Side, h.Side.Other(), h.Shard, h.Detail)
+		wayBack := map[side.Role]string{side.Target: "go back to it with `tidemark rollback --without-target --accept-loss target`, or "}[h.Side]
+		return fmt.Sprintf("the %[1]s, which is live, has lost data (shard %[3]d: %[4]s), and the %[2]s may hold the only copy; %[5]ssave what you need from the %[2]s, then run `tidemark recopy --accept-loss %[1]s` to make it equal to the %[1]s as it now is",
+			h.Side, h.Side.Other(), h.Shard, h.Detail, wayBack)
 	case LiveLogLost:
 		return fmt.Sprintf("the %[1]s's log has lost changes that were yet to be replayed (stream %[3]d: %[4]s); run `tidemark recopy` to bring the %[2]s up to date from what the %[1]s now holds",
 			h.Side, h.Side.Other(), h.Shard, h.Detail)

@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/human"
@@ -18,6 +20,8 @@ type Rescue struct {
 	Origin side.Positions `json:"origin"`
 	// Every transaction of the target's that is stamped above Cut is stranded.
 	Cut side.Stamp `json:"cut"`
+	// Lagging has the tables that were halted or being brought over, so that the source may lack their writes from before the cut too.
+	Lagging []string `json:"lagging,omitempty"`
 	// Closed says that the target takes no more writes. The state's Origin then has where it stopped.
 	Closed bool `json:"closed,omitempty"`
 	// Passed is the Through of the lists that came before this one, where one could not hold all.
@@ -41,6 +45,21 @@ type StrandedList struct {
 	// Gap says why the list may lack some writes. Damaged has the shards that have lost data, and not only their log.
 	Gap     string `json:"gap,omitempty"`
 	Damaged []int  `json:"damaged,omitempty"`
+	// Outside has the tables and collections with writes that are neither on the source nor in the list.
+	Outside []string `json:"outside,omitempty"`
+	// LastJob is the state's when the list was made. A table that has been copied again since then may mean other things by its values.
+	LastJob uint64 `json:"last_job,omitempty"`
+}
+
+// Lacks reports whether the target may have writes that the list has not.
+func (l *StrandedList) Lacks() bool { return l.Gap != "" || len(l.Outside) > 0 }
+
+// Lack says why.
+func (l *StrandedList) Lack() string {
+	if len(l.Outside) == 0 {
+		return l.Gap
+	}
+	return strings.TrimPrefix(fmt.Sprintf("%s; the writes to %q were not being replayed", l.Gap, l.Outside), "; ")
 }
 
 // LeftTarget reports whether there is a rescue, and the target has yet to stand by again.
@@ -56,7 +75,7 @@ func (r *Rescue) Awaiting() *StrandedList {
 
 // MayRejoin reports whether the target holds nothing but what is on record, or has been given up.
 func (r *Rescue) MayRejoin() bool {
-	return r.List != nil && r.List.Through == 0 && (r.List.Gap == "" || r.Dismissed)
+	return r.List != nil && r.List.Through == 0 && (!r.List.Lacks() || r.Dismissed)
 }
 
 // Rejoining reports whether a target that was left behind is on its way to standing by, with nothing for the operator to do.
@@ -94,7 +113,7 @@ func (r *Rescue) WayOn() string {
 		return "the target is being closed, so that replay to it can start again"
 	}
 	text := human.Plural(r.List.Transactions, "stranded transaction") + " on record"
-	if r.List.Gap != "" {
+	if r.List.Lacks() {
 		text += ", and others may be missing"
 	}
 	return text + "; list them with `tidemark stranded`, make those that matter on the source, then run `tidemark dismiss`"

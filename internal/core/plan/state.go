@@ -70,6 +70,8 @@ type State struct {
 	// from after it that the operator has said to leave where they are.
 	Earlier []string `json:"earlier,omitempty"`
 	Left    []string `json:"left,omitempty"`
+	// Unjoined has the other collections from after it, as last seen. A rollback without the target cannot look for them.
+	Unjoined []string `json:"unjoined,omitempty"`
 	// OnBothSides has the target's collections that have the name of a table which stays on the source. While there is one, a route needs a table.
 	OnBothSides []string `json:"on_both_sides,omitempty"`
 	// SourceLeft says that finish does not wait for the source, which has yet to be cleaned up.

@@ -18,7 +18,7 @@ const (
 	Update               // set some columns of a row, which must exist
 	Add                  // add to some integer columns of a row, which must exist; null counts as 0
 	Delete               // remove the row, if any
-	Expect               // fail unless the row is this one; only a source takes it, in a transaction that writes, and no gateway does
+	Expect               // fail unless the row is this one; only a source takes it, in a transaction that writes, which then changes no rows but its own, and no gateway does
 )
 
 // OpNames has, in the order of OpKind, those that an application can ask for.

@@ -350,7 +350,7 @@ func (t *transaction) translate(take func(op int, row record.Row) error) (ops []
 	}
 	switch {
 	case t.Writes(): // It may have waited for a table's lock while that was replaced.
-		ops = append(ops, checkIdentity(t.tables()))
+		ops = append(t.keepToOwnRows(ops), checkIdentity(t.tables()))
 	case t.needsSnapshot():
 		ops = append(ops, checkSnapshot(t.tables())...)
 	case len(t.Txn) == 1 && t.relations[0].Partitioned:

@@ -3,6 +3,7 @@ package drift
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -182,7 +183,10 @@ type settlement struct {
 
 func (s *settlement) judge(ctx context.Context, t *record.Table, doubted []plan.Verdict) error {
 	rows, kinds, err := verify.Checker{Direction: s.now.Direction, Bytes: new(atomic.Int64)}.AtRest(ctx, t, keysOf(doubted))
-	if err != nil {
+	altered := s.now.State.Rescue.LeftTarget() && errors.Is(err, side.ErrAltered)
+	if altered { // The source has been live since, and its table can no longer be compared.
+		kinds = slices.Repeat([]plan.MismatchKind{plan.Different}, len(doubted))
+	} else if err != nil {
 		return fmt.Errorf("compare the doubted keys of table %q: %w", t.Name, err)
 	}
 	var left []record.Key
@@ -201,7 +205,7 @@ func (s *settlement) judge(ctx context.Context, t *record.Table, doubted []plan.
 			return err
 		}
 	}
-	if len(left) == 0 {
+	if len(left) == 0 || altered {
 		return nil
 	}
 	held, err := lookUp(ctx, s.now.Sides.Source, side.LookupRequest{Table: t, Keys: left})

@@ -25,6 +25,20 @@ func (e CollectionsSeen) apply(c *Change) error {
 	return nil
 }
 
+// CollectionsUnjoined lists the collections that block a rollback in an epoch.
+type CollectionsUnjoined struct {
+	Epoch uint64
+	Names []string
+}
+
+func (e CollectionsUnjoined) apply(c *Change) error {
+	if c.Epoch != e.Epoch || c.Switch != nil {
+		return errNoChange
+	}
+	c.Unjoined = e.Names
+	return nil
+}
+
 // NamesShared lists the target's collections that have the name of a table which stays on the source.
 type NamesShared struct{ Names []string }
 

@@ -28,7 +28,7 @@ var _ = []Event{
 	PastFound{},
 	JobDone{}, CopyWiped{}, TablesCopied{}, SweepAsked{}, Swept{},
 	ShardFaulted{}, SourceReopened{}, FencesAhead{}, Halted{},
-	Revised{}, CollectionsSeen{}, NamesShared{}, LeftBehind{},
+	Revised{}, CollectionsSeen{}, CollectionsUnjoined{}, NamesShared{}, LeftBehind{},
 	SwitchBegun{}, SwitchFenced{}, SwitchGivenUp{}, SwitchCarriedOut{},
 	TargetClosed{}, StrandedListed{}, StrandedDismissed{}, TargetRejoined{},
 	DamageFound{}, SidesEqual{}, LostRowsAccepted{}, LostRowsAcceptedAfterEnd{}, LossAccepted{}, WrongVersionsFound{},

@@ -2,6 +2,7 @@ package migration
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/base/human"
@@ -12,7 +13,8 @@ import (
 
 // RescueStops lists why the source cannot be opened without the target: it then holds no prefix of the target's history.
 // A pause, a halt that is the target's, and an attempt that the target has kept from being carried out are no such reasons.
-func RescueStops(state *plan.State) (stops []string) {
+// Nor is the trouble of a table in acceptLoss.
+func RescueStops(state *plan.State, acceptLoss []string) (stops []string) {
 	switch {
 	case state.Stage != plan.Running:
 		return []string{NotRunning(state).Error()}
@@ -21,13 +23,45 @@ func RescueStops(state *plan.State) (stops []string) {
 	case state.Halt.Is(plan.SourceDataLost), state.Halt.Is(plan.RecordBehind), state.Halt.Is(plan.Untyped):
 		return []string{state.Halt.String()}
 	}
-	stops = halts(&plan.State{Tables: state.Tables})
 	for _, job := range state.Jobs {
-		if job.Repair || job.Kind != plan.Sweep && job.Kind != plan.Rewatch {
+		if mendsSource(job) && job.Tables == nil {
 			stops = append(stops, job.Name()+" is not finished, and the source is not whole until it is")
 		}
 	}
+	lagging := laggingTables(state)
+	for _, name := range slices.Sorted(maps.Keys(lagging)) {
+		if !slices.Contains(acceptLoss, name) {
+			stops = append(stops, lagging[name]+"; "+WithoutWritesTo(name))
+		}
+	}
 	return stops
+}
+
+// WithoutWritesTo is the way on from a table or collection of which the source may lack some writes.
+func WithoutWritesTo(name string) string {
+	return fmt.Sprintf("to open the source without its writes, which leaves parts of transactions there, add `--accept-loss %s`", human.Word(name))
+}
+
+func mendsSource(job plan.Job) bool {
+	return job.Repair || job.Kind != plan.Sweep && job.Kind != plan.Rewatch
+}
+
+// laggingTables says, by table, why the source may lack writes that replay has passed.
+func laggingTables(state *plan.State) map[string]string {
+	why := map[string]string{}
+	for _, job := range state.Jobs {
+		for _, name := range job.Tables {
+			if mendsSource(job) {
+				why[name] = fmt.Sprintf("the %s of table %q is not finished, and the source is not whole until it is", job.Kind, name)
+			}
+		}
+	}
+	for name, table := range state.Tables {
+		if table.Halt != nil {
+			why[name] = fmt.Sprintf("table %q is halted: %s", name, table.Halt)
+		}
+	}
+	return why
 }
 
 // RefuseDuringRescue fails while a command could lose a stranded write that the operator has yet to see.
@@ -38,10 +72,10 @@ func RefuseDuringRescue(state *plan.State, command string) error {
 	return &api.Refusal{Message: fmt.Sprintf("cannot %s until the stranded writes are dismissed", command), Reasons: []string{state.Rescue.WayOn()}}
 }
 
-// leaveTarget follows the commit of an attempt that has done without the target.
+// leaveTarget begins the commit of an attempt that has done without the target, while the jobs are still there.
 func (c *Change) leaveTarget(rescue plan.Rescue) {
+	rescue.Lagging = slices.Sorted(maps.Keys(laggingTables(c.State)))
 	c.Rescue, c.Halt = &rescue, &plan.Halt{Cause: plan.TargetLeft}
-	c.Note += "; " + rescue.Span() + " are stranded"
 }
 
 // rescue returns the rescue that an attempt has begun, if it lasts.
@@ -81,7 +115,7 @@ func (e StrandedListed) apply(c *Change) error {
 	if r == nil || !r.Closed || r.List != nil || r.Passed != e.Passed {
 		return errNoChange
 	}
-	r.List, r.Dismissed = &e.List, e.List.Transactions == 0 && e.List.Gap == ""
+	r.List, r.Dismissed = &e.List, e.List.Transactions == 0 && !e.List.Lacks()
 	if c.Note = r.WayOn(); r.Dismissed {
 		c.Note = "found no stranded write on the target"
 	}
@@ -96,8 +130,8 @@ func (e StrandedDismissed) apply(c *Change) error {
 	if list == nil || list.Name != e.List {
 		return errNoChange
 	}
-	if c.Note = "dismissed " + human.Plural(list.Transactions, "stranded transaction"); list.Gap != "" {
-		c.Note += ", and any that could not be listed: " + list.Gap
+	if c.Note = "dismissed " + human.Plural(list.Transactions, "stranded transaction"); list.Lacks() {
+		c.Note += ", and any that could not be listed: " + list.Lack()
 	}
 	if list.Through != 0 {
 		c.Rescue.Passed, c.Rescue.List = list.Through, nil

@@ -42,13 +42,15 @@ type SwitchBegun struct {
 	At                 time.Time
 	Overtime           time.Duration
 	// WithoutTarget takes the place of an attempt that the target keeps from being carried out, and of any sweep.
+	// AcceptLoss is as in RescueStops.
 	WithoutTarget bool
+	AcceptLoss    []string
 }
 
 func (e SwitchBegun) apply(c *Change) error {
 	ready := c.Steady(e.Generation) && len(c.Jobs) == 0 && c.Working() && (c.Live == side.Target || len(c.Unindexed) == 0)
 	if e.WithoutTarget {
-		ready = c.Generation == e.Generation && len(RescueStops(c.State)) == 0 && !AttemptOf(c.State).undecided(c.State)
+		ready = c.Generation == e.Generation && len(RescueStops(c.State, e.AcceptLoss)) == 0 && !AttemptOf(c.State).undecided(c.State)
 	}
 	if c.Attempt+1 != e.Number || !ready || c.Rescue != nil {
 		return ErrOvertaken
@@ -99,7 +101,10 @@ func (e SwitchFenced) apply(c *Change) error {
 		e.Leaving.revise(c)
 		return nil
 	}
-	c.Jobs, c.Switch.Yielded = nil, nil
+	if e.Rescue != nil {
+		c.leaveTarget(*e.Rescue)
+	}
+	c.Jobs, c.Switch.Yielded, c.Unjoined = nil, nil, nil
 	c.noteMovesDone(0) // those that needed no job, or were made on a live target
 	c.Generation++
 	c.Switch.Decision, c.Live, c.Epoch, c.Request = plan.Commit, c.Live.Other(), e.Attempt.Number, c.Pause.Request
@@ -119,7 +124,7 @@ func (e SwitchFenced) apply(c *Change) error {
 		c.Note += "; list the writes that it left behind with `tidemark stranded`"
 	}
 	if e.Rescue != nil {
-		c.leaveTarget(*e.Rescue)
+		c.Note += "; " + e.Rescue.Span() + " are stranded"
 	}
 	return nil
 }

@@ -32,11 +32,11 @@ type late struct {
 	tables, collections map[string]string
 }
 
-// newCollections lists the target's collections that have gained their first
+// NewCollections lists the target's collections that have gained their first
 // documents since the cutover, and that nobody has left behind.
-func newCollections(ctx context.Context, now schedule.Situation) ([]string, error) {
+func NewCollections(ctx context.Context, now schedule.Situation) ([]string, error) {
 	lister := now.Sides.Target.As.Schemaless
-	if lister == nil || now.State.Live != side.Target {
+	if lister == nil || now.State.Live != side.Target && !now.State.Rescue.LeftTarget() {
 		return nil, nil
 	}
 	known := slices.Concat(now.State.Earlier, now.State.Left)
@@ -49,7 +49,7 @@ func newCollections(ctx context.Context, now schedule.Situation) ([]string, erro
 
 func (s catalog) findLate(ctx context.Context, now schedule.Situation) (late, error) {
 	l := late{tables: map[string]string{}, collections: map[string]string{}}
-	collections, err := newCollections(ctx, now)
+	collections, err := NewCollections(ctx, now)
 	if err != nil {
 		return l, err
 	}
@@ -138,11 +138,16 @@ func (f *Follower) followLate(ctx context.Context) (l late, err error) {
 		}
 	}
 	var blockers []string
+	unjoined := slices.Sorted(maps.Keys(l.collections))
+	if !slices.Equal(unjoined, now.State.Unjoined) {
+		_, failure := f.term.Apply(ctx, migration.During{Migration: now.State.Migration, Event: migration.CollectionsUnjoined{Epoch: now.State.Epoch, Names: unjoined}})
+		err = errors.Join(err, failure)
+	}
 	made := "was made after the cutover"
 	if now.State.Unlisted {
 		made = "may have been made after the cutover, before which an earlier release noted no collections,"
 	}
-	for _, name := range slices.Sorted(maps.Keys(l.collections)) {
+	for _, name := range unjoined {
 		blockers = append(blockers, fmt.Sprintf("collection %q %s and would stay on the target: %s; "+
 			"give it a table with no other rows on the source, or leave it with `%s`", name, made, l.collections[name], leaveCommand(name)))
 	}

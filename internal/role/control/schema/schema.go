@@ -261,7 +261,7 @@ type Guard struct{ passed *uint64 }
 
 // Check fails if any table differs.
 func (g *Guard) Check(ctx context.Context, now schedule.Situation) error {
-	if names, err := newCollections(ctx, now); err != nil {
+	if names, err := NewCollections(ctx, now); err != nil {
 		return err
 	} else if len(names) > 0 {
 		return fmt.Errorf("collection %q was made after the cutover and would stay on the target", names[0])

@@ -16,6 +16,8 @@ import (
 	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/records"
+	"github.com/tidemark/tidemark/internal/role/control/schedule"
+	"github.com/tidemark/tidemark/internal/role/control/schema"
 )
 
 // tries sums up the tries to apply one list's transactions.
@@ -45,6 +47,8 @@ type viewing struct {
 	sides *plan.Sides
 	// apart is as in editing.
 	apart map[string]*record.Table
+	// altered has the tables that the source has altered, and the plan has yet to follow.
+	altered map[string]bool
 	// present has the rowSum of each key of the page.
 	present map[side.RowID]uint64
 	taken   map[place]bool
@@ -65,7 +69,10 @@ func (k *Keeper) show(ctx context.Context, state *plan.State, page []storedTxn, 
 		k.tries = loaded
 	}
 	v, reasons := &viewing{Keeper: k, state: state, taken: map[place]bool{}, shapes: shapeSums{}}, make([]string, len(page))
-	err = k.term.WithSource(ctx, state, func(sides *plan.Sides) error {
+	err = k.term.WithSource(ctx, state, func(sides *plan.Sides) (err error) {
+		if v.altered, err = schema.Altered(ctx, schedule.Situation{State: state, Sides: sides}); err != nil {
+			return err
+		}
 		if v.sides, v.apart = sides, apartByName(sides.Tables); apply {
 			if err := v.applyAll(ctx, page, reasons); err != nil {
 				return err
@@ -97,7 +104,7 @@ func (v *viewing) table(w storedWrite) *record.Table {
 		return nil
 	}
 	t := v.sides.Table(w.Shown.Table)
-	if t == nil || v.shapes.of(t) != w.Shape {
+	if t == nil || v.shapes.of(t) != w.Shape || v.altered[t.Name] || v.state.Tables[t.Name].Halt != nil || v.state.Tables[t.Name].FirstJob > v.state.Rescue.List.LastJob {
 		return nil
 	}
 	return t
@@ -204,7 +211,7 @@ func inOrder(byKind map[record.OpKind]side.Txn) side.Txn {
 func (v *viewing) obstacle(txn storedTxn) string {
 	if v.tries.inDoubt(txn.Number) {
 		return "an earlier try got no answer, so it may have been applied; look at its rows"
-	} else if list := v.state.Rescue.List; list.Thinned || list.Gap != "" {
+	} else if list := v.state.Rescue.List; list.Thinned || list.Lacks() {
 		return "it may not be whole"
 	}
 	for _, w := range txn.Writes {

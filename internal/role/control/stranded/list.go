@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
+	"github.com/tidemark/tidemark/internal/role/control/schema"
 )
 
 const (
@@ -49,7 +50,11 @@ func (k *Keeper) list(ctx context.Context, now schedule.Situation) error {
 	if err := k.term.ForgetStranded(ctx, path.Base(k.term.NextBatchName())); err != nil {
 		return err
 	}
-	list := plan.StrandedList{Name: path.Base(k.term.NextBatchName())}
+	outside, err := schema.NewCollections(ctx, now)
+	if err != nil {
+		return fmt.Errorf("look for new collections: %w", err)
+	}
+	list := plan.StrandedList{Name: path.Base(k.term.NextBatchName()), Outside: append(outside, now.State.Rescue.Lagging...), LastJob: now.State.LastJob}
 	found, err := k.gather(ctx, now, &list)
 	if err != nil {
 		return fmt.Errorf("read the stranded writes: %w", err)
@@ -161,7 +166,10 @@ func incomplete(list *plan.StrandedList) string {
 	} else if list.Gap != "" {
 		reasons = append(reasons, list.Gap+"; after `tidemark dismiss` a sweep finds each document that differs, and `tidemark repair` keeps it")
 	}
-	if list.Gap != "" && list.Transactions > 0 {
+	if len(list.Outside) > 0 {
+		reasons = append(reasons, fmt.Sprintf("the target may have the only copy of the writes to %q, which were not being replayed, so the source may hold parts of transactions; save them before `tidemark dismiss`", list.Outside))
+	}
+	if list.Lacks() && list.Transactions > 0 {
 		reasons = append(reasons, "a transaction that is listed may lack some of its writes, or be on the source already")
 	}
 	if list.Thinned {

@@ -2,7 +2,9 @@ package stranded
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -12,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
+	"github.com/tidemark/tidemark/internal/role/control/schema"
 )
 
 // The source's log tells which keys it has written between its opening and the making of the list. Replay
@@ -82,7 +85,9 @@ func (s keySet) each(ctx context.Context, source side.Side, visit func(side.RowI
 		for some := range slices.Chunk(keys, keysPerLookup) {
 			call, cancel := context.WithTimeout(ctx, duty.LookTimeout)
 			entries, _, err := source.Lookup(call, side.LookupRequest{Table: t, Keys: some})
-			if cancel(); err != nil {
+			if cancel(); errors.Is(err, side.ErrAltered) { // The plan follows that only once there is a list.
+				break
+			} else if err != nil {
 				return fmt.Errorf("look up keys of table %q on the source: %w", t.Name, err)
 			}
 			for i, entry := range entries {
@@ -101,7 +106,7 @@ func baselines(ctx context.Context, now schedule.Situation, keys keySet) (map[si
 	if now.State.Rescue.Passed != 0 || len(keys) == 0 { // The keys may have had writes in an earlier list.
 		return nil, nil
 	}
-	// In this order, a row whose key is not in the log is the one that the source opened with.
+	// In this order, a row whose key is not in the log, and whose table is not altered, is the one that the source opened with.
 	err := keys.each(ctx, source, func(id side.RowID, row record.Row) { known[id] = baseline{api.Unchanged, rowSum(id.Table, row)} })
 	var head side.Position
 	if err == nil {
@@ -123,7 +128,11 @@ func baselines(ctx context.Context, now schedule.Situation, keys keySet) (map[si
 	}
 	if err != nil && side.Classify(err) == side.AboutMigration { // The list matters more than the states.
 		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
+	altered, err := schema.Altered(ctx, now)
+	maps.DeleteFunc(known, func(id side.RowID, b baseline) bool { return b.State == api.Unchanged && altered[id.Table.Name] })
 	return known, err
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/switchover"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
+	"github.com/tidemark/tidemark/internal/role/control/schema"
 	"github.com/tidemark/tidemark/internal/role/control/standing"
 )
 
@@ -45,7 +46,7 @@ func (s *Switcher) rescue(ctx context.Context, request api.SwitchRequest, report
 		if state.Rescue != nil {
 			report.LeftBehind = &api.LeftBehind{From: state.Rescue.From()}
 		}
-	} else if stops := migration.RescueStops(state.State); len(stops) > 0 {
+	} else if stops := migration.RescueStops(state.State, request.AcceptLoss); len(stops) > 0 {
 		err = s.noteRefusal(ctx, request, refusal(side.Source, stops...))
 	} else {
 		err = s.term.WithSource(ctx, state.State, func(sides *plan.Sides) error {
@@ -72,7 +73,7 @@ func (s *Switcher) rescue(ctx context.Context, request api.SwitchRequest, report
 func (s *Switcher) clearRescue(ctx context.Context, now schedule.Situation, request api.SwitchRequest, report *api.SwitchReport) error {
 	ctx, cancel := context.WithTimeout(ctx, readyPatience)
 	defer cancel()
-	if err := checkLossNames(now.Sides, request.Waivers); err != nil {
+	if err := checkUnjoined(ctx, now, request.Waivers); err != nil {
 		return err
 	}
 	if err := s.vouchForSource(ctx, now); err != nil {
@@ -94,6 +95,21 @@ func (s *Switcher) clearRescue(ctx context.Context, now schedule.Situation, requ
 	}
 	report.Accepted, err = s.drift.Unsettled(ctx, now, request.Waivers)
 	return err
+}
+
+// checkUnjoined wants each table and collection named that would keep its writes on the target, and checks the other names.
+func checkUnjoined(ctx context.Context, now schedule.Situation, waivers api.Waivers) error {
+	unjoined, err := schema.Unjoined(ctx, now)
+	if err != nil {
+		return fmt.Errorf("look for new tables: %w", err)
+	}
+	for _, name := range unjoined {
+		if !slices.Contains(waivers.AcceptLoss, name) {
+			err = errors.Join(err, fmt.Errorf("%q was made after the cutover, and has not joined the migration; %s", name, migration.WithoutWritesTo(name)))
+		}
+	}
+	waivers.AcceptLoss = slices.DeleteFunc(slices.Clone(waivers.AcceptLoss), func(name string) bool { return name != string(side.Target) && slices.Contains(unjoined, name) })
+	return cmp.Or(checkLossNames(now.Sides, waivers), err)
 }
 
 // vouchForSource first does the source's half of an attempt that the target has kept from being carried out.

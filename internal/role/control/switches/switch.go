@@ -289,7 +289,8 @@ func (s *Switcher) run(ctx context.Context, now schedule.Situation, o order, rep
 	fenceCtx, cancel := context.WithTimeout(ctx, fenceTime+overtime(request))
 	defer cancel()
 	err := s.begin(fenceCtx, now, migration.SwitchBegun{
-		Number: attempt.Number, Generation: now.State.Generation, Request: o.id, At: time.Now(), Overtime: overtime(request), WithoutTarget: request.WithoutTarget,
+		Number: attempt.Number, Generation: now.State.Generation, Request: o.id, At: time.Now(), Overtime: overtime(request),
+		WithoutTarget: request.WithoutTarget, AcceptLoss: request.AcceptLoss,
 	})
 	if errors.Is(err, migration.ErrOvertaken) {
 		return err
