@@ -22,7 +22,7 @@ func TestEveryFigureRunsAtATinySize(t *testing.T) {
 	for name := range figures {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if strings.HasPrefix(name, "peak") {
+			if strings.HasPrefix(name, "peak") || name == "lag" {
 				budget.Admit(t, 3) // Its load never rests, so on shared cores replay may never catch up.
 			} else {
 				budget.Admit(t, 1)

@@ -68,3 +68,18 @@ func TestWipeHalvesRunsThatTheCacheRollsBack(t *testing.T) {
 	left, err := accounts.CountDocuments(f.ctx, store.Doc())
 	f.require(err == nil && left == 0, "%d documents are left (%v)", left, err)
 }
+
+// Outside a transaction MongoDB gives that refusal a code of its own, and it hits reads too.
+func TestWipeListsAgainWhenTheCacheRollsItsReadBack(t *testing.T) {
+	t.Parallel()
+	c := mongotest.New(t, mongotest.Options{CacheGiB: 0.25, FailPoints: true})
+	f := newFixture(t, c).copying()
+	accounts := f.admin.Collection("accounts")
+	f.okay(accounts.InsertOne(f.ctx, accountDocument(1)))
+	f.okay(c.Sets[0].Members[0].Run(f.ctx, store.Doc("configureFailPoint", "failCommand", "mode", store.Doc("times", 3),
+		"data", store.Doc("failCommands", bson.A{"find"}, "namespace", f.admin.Name()+".accounts", "errorCode", 365))))
+
+	f.ok(f.side.MoveGates(f.ctx, 0, f.config.Tables, side.Gate{Generation: 2, Step: side.GateWiped}))
+	left, err := accounts.CountDocuments(f.ctx, store.Doc())
+	f.require(err == nil && left == 0, "%d documents are left (%v)", left, err)
+}

@@ -9,6 +9,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/placement"
@@ -19,13 +20,21 @@ import (
 // WipeRows is how many documents one transaction of a wipe removes.
 const WipeRows = 1000
 
-// codeRunTooLarge is MongoDB's TransactionTooLargeForCache.
-const codeRunTooLarge = 388
+// These are MongoDB's TemporarilyUnavailable and TransactionTooLargeForCache.
+const codeNoRoomNow, codeRunTooLarge = 365, 388
 
-// rolledBackForRoom reports whether MongoDB ended a transaction to free its cache. The code is that of any write conflict.
+// rolledBackForRoom reports whether MongoDB ended an operation to free its cache. Within a transaction, the code is that of any write conflict.
 func rolledBackForRoom(err error) bool {
 	failure, ok := errors.AsType[mongo.ServerError](err)
-	return ok && failure.HasErrorMessage("oldest pinned transaction ID")
+	return ok && (failure.HasErrorCode(codeNoRoomNow) || failure.HasErrorMessage("oldest pinned transaction ID"))
+}
+
+// untilRoom repeats a call for as long as that is how it ends.
+func untilRoom(ctx context.Context, call func() error) error {
+	return retry.Until(ctx, func() (bool, error) {
+		err := call()
+		return !rolledBackForRoom(err), err
+	})
 }
 
 // Wipe deletes in guarded transactions, where a late drop could not be refused.
@@ -42,7 +51,7 @@ func (s *Receiver) changeAll(ctx context.Context, c *store.Collection, admit fun
 	changes, ctx := errgroup.WithContext(ctx)
 	var run func(shard int, ids bson.A) error
 	run = func(shard int, ids bson.A) error {
-		err := s.Run(ctx, store.Guarded{
+		guarded := store.Guarded{
 			AtHome: shard == placement.Home, Scope: store.Scope{Tables: []*record.Table{c.Table}}, Admit: admit, Refused: side.ErrNotPrepared,
 			Work: func(ctx context.Context, v *store.View) error {
 				if err := store.Held(s.Guards.Ticket(shard).Touch(ctx, v.Stamp)); err != nil {
@@ -54,7 +63,8 @@ func (s *Receiver) changeAll(ctx context.Context, c *store.Collection, admit fun
 				}
 				return err
 			},
-		})
+		}
+		err := untilRoom(ctx, func() error { return s.Run(ctx, guarded) })
 		if half := len(ids) / 2; half > 0 && (errors.Is(err, errHalve) || store.HasCode(err, codeRunTooLarge)) {
 			return cmp.Or(run(shard, ids[:half]), run(shard, ids[half:]))
 		}
@@ -79,8 +89,12 @@ func listIDs(ctx context.Context, c *store.Collection, visit func(shard int, ids
 	runs := map[int]bson.A{}
 	var key record.Key
 	for from := bson.Raw(nil); ; {
-		found, err := c.Find(ctx, store.Doc(), documents.InIDOrder(from, nil).SetProjection(store.IDOnly).SetLimit(listRows+1).SetBatchSize(2*WipeRows))
-		listed, err := store.All[bson.Raw](ctx, found, err)
+		var listed []bson.Raw
+		err := untilRoom(ctx, func() error {
+			found, err := c.Find(ctx, store.Doc(), documents.InIDOrder(from, nil).SetProjection(store.IDOnly).SetLimit(listRows+1).SetBatchSize(2*WipeRows))
+			listed, err = store.All[bson.Raw](ctx, found, err)
+			return err
+		})
 		if err != nil || len(listed) == 0 && from == nil {
 			return err
 		}

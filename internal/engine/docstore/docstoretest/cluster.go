@@ -13,6 +13,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/base/ports"
 	"github.com/tidemark/tidemark/internal/base/transport"
 	"github.com/tidemark/tidemark/internal/engine/docstore"
 )
@@ -36,6 +37,12 @@ type Cluster struct {
 func Start(t testing.TB, shards, replicas int) *Cluster {
 	t.Helper()
 	c := &Cluster{Network: new(transport.Network), Addresses: make([][]string, shards), t: t, dir: t.TempDir(), stops: map[[2]int]func(){}}
+	// No outgoing connection takes one of these while its node is stopped.
+	reserved, err := ports.Find(t.Context(), shards*replicas)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(reserved.Release)
 	t.Cleanup(func() {
 		for _, stop := range c.stops {
 			stop()
@@ -45,7 +52,7 @@ func Start(t testing.TB, shards, replicas int) *Cluster {
 	listeners := map[[2]int]net.Listener{}
 	for shard := range shards {
 		for replica := range replicas {
-			listener := c.listen("127.0.0.1:0")
+			listener := c.listen(ports.Address(reserved.Base + len(listeners)))
 			listeners[[2]int{shard, replica}] = listener
 			c.Addresses[shard] = append(c.Addresses[shard], listener.Addr().String())
 		}

@@ -39,10 +39,14 @@ func (e SidesEqual) apply(c *Change) error {
 	if c.LastJob != e.LastJob || c.Switch != nil {
 		return errNoChange
 	}
+	c.closeFindings()
+	return nil
+}
+
+func (c *Change) closeFindings() {
 	for i := range c.Findings {
 		c.Findings[i].Open = c.Findings[i].Refusing
 	}
-	return nil
 }
 
 // LostRowsAccepted says that a finding's node answers again for the keys that it lost.

@@ -103,6 +103,8 @@ func (e SwitchFenced) apply(c *Change) error {
 	}
 	if e.Rescue != nil {
 		c.leaveTarget(*e.Rescue)
+	} else if e.Waivers == "" { // It commits only between equal sides.
+		c.closeFindings()
 	}
 	c.Jobs, c.Switch.Yielded, c.Unjoined = nil, nil, nil
 	c.noteMovesDone(0) // those that needed no job, or were made on a live target
