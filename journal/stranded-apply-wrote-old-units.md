@@ -1,0 +1,15 @@
+# `stranded --apply` wrote old units over a converted column
+
+**Found by** a tester of the operator's tools (a model).
+
+**How it showed.** While MongoDB was away, `ALTER COLUMN bal TYPE bigint USING bal * 100` rewrote a table. The stranded key was listed as `unchanged`, and `--apply` turned a balance of 70000 into 705.
+
+**Cause.** A key counted as unchanged if the source's log did not have it. A rewrite is in no log, and the schema is not followed until the target has rejoined.
+
+**Fix.** `schema.Altered` compares the catalog with the plan, and needs only the source. The keys of a table whose files or partitions have changed are `unknown` when the list is made.
+
+The report had only that half. A conversion after the list is made passes the rows' digests wherever it leaves the value alone, as with a balance of 0, and for every insert. So `--apply` compares the catalog too. Once the leader has followed the change, the catalog and the plan agree again. The list therefore keeps the number of the last job, and a table that was copied again after that job is held back.
+
+**Cost.** One reading of the catalog for each page of the list. `VACUUM FULL`, a `TRUNCATE` or a partition with rows also holds a table's transactions back. A list that v0.7.0 made has no job's number, so it holds back any table that was ever copied again. A conversion by `UPDATE` still cannot be told from other writes: it marks the existing keys as changed, but not a stranded insert.
+
+**Test.** `TestStrandedWritesAreListedAndHeldBackWhereTheSourceHasMovedOn` converts one table before the list and one after, and applies before and after the leader has followed that.
