@@ -80,7 +80,7 @@ type Chunk struct {
 	// Omitted counts the bytes that were abridged or hashed away, or about those that the sums stand for.
 	Omitted int
 	// High is the high watermark in each stream that the chunk's keys belong
-	// to: the chunk holds no later commit. An open log soon reaches it.
+	// to: the chunk holds no later commit. An open log soon reaches it, and so does a log that outlasts a failover.
 	High Positions
 	// Writers, if not empty, has a number for the transaction that last wrote each entry. All whose
 	// numbers are below Ended had ended by High, which also holds for the writers of any other chunk.

@@ -187,7 +187,7 @@ type LogBatch struct {
 	Through Position
 	// Urgent says that the batch reaches a fence record, which a switch awaits.
 	Urgent bool
-	// Seen, if not 0, is a commit that may be past Through. Which roots the batch marks depends on the side as it was up to then.
+	// Seen, if not 0, is a commit that may be past Through. The changes depend on the side as it was up to then.
 	Seen uint64
 	// Horizon, if it is not 0, says that the stream has no change after Through with a stamp up to it.
 	// A log that was asked for stamps soon gives one past every stamp so far, of any stream.

@@ -32,12 +32,7 @@ func (s *Reader) Bookmark(ctx context.Context, read uint64) (uint64, error) {
 		side.ErrLostData, pglogrepl.LSN(read), max(left, pglogrepl.LSN(mark)))
 }
 
-// MoveBookmark implements side.Bookmarker. Embedded rows are read ahead of the log, so here they wait as it does until no promotion can undo them.
+// MoveBookmark implements side.Bookmarker.
 func (s *Reader) MoveBookmark(ctx context.Context, from, to uint64) (bool, error) {
-	if len(s.Roots) < len(s.Config.Tables) {
-		if err := s.Slot.AwaitHeirs(ctx, to); err != nil {
-			return false, err
-		}
-	}
 	return s.State.MoveBookmark(ctx, from, to)
 }

@@ -27,7 +27,7 @@ const (
 	standbyKeys = 64
 )
 
-// Lookup implements side.Reader. It has nothing to wait for, because a Log
+// Lookup implements side.Reader. It waits for no commit to show, because a Log
 // returns no change until queries can see it.
 func (s *Reader) Lookup(ctx context.Context, request side.LookupRequest) ([]side.Entry, side.Positions, error) {
 	return s.Gather(ctx, []side.LookupRequest{request})
@@ -38,18 +38,31 @@ func (s *Reader) Gather(ctx context.Context, requests []side.LookupRequest) (ent
 	if len(requests) == 0 {
 		return nil, side.Positions{}, nil
 	}
+	read := func() (err error) {
+		entries, err = s.gather(ctx, requests)
+		return err
+	}
+	if slices.ContainsFunc(requests, func(r side.LookupRequest) bool { return !r.Glance && !r.Sample }) {
+		high, err = s.ReadKept(ctx, read)
+	} else {
+		err = read()
+	}
+	return entries, high, err
+}
+
+func (s *Reader) gather(ctx context.Context, requests []side.LookupRequest) (entries []side.Entry, err error) {
 	lookups, readBytes := make([]lookup, len(requests)), 0
 	for i, request := range requests {
 		r, err := s.Relation(ctx, request.Table)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		wanted := func(column int) bool {
 			return !request.KeysOnly && (column >= len(request.Columns) || request.Columns[column] != 0)
 		}
 		lookups[i] = lookup{LookupRequest: request, found: make(map[string]record.Row, len(request.Keys)), columns: store.Project(r, wanted), readBytes: &readBytes}
 		if lookups[i].families, err = s.FamiliesOf(ctx, lookups[i].columns, wanted); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 	}
 	surplus := false
@@ -71,13 +84,13 @@ func (s *Reader) Gather(ctx context.Context, requests []side.LookupRequest) (ent
 		err = s.Pools.Read.AcquireFunc(ctx, read)
 	}
 	if s.NoteCrowding(err); err != nil {
-		return nil, nil, err
+		return nil, err
 	} else if surplus {
-		return nil, nil, side.ErrTooLarge
+		return nil, side.ErrTooLarge
 	}
 	for _, l := range lookups {
 		if err := l.Room.Refusal(); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		entries = slices.Grow(entries, len(l.Keys))
 		for _, key := range l.Keys {
@@ -87,10 +100,7 @@ func (s *Reader) Gather(ctx context.Context, requests []side.LookupRequest) (ent
 			}
 		}
 	}
-	if slices.ContainsFunc(requests, func(r side.LookupRequest) bool { return !r.Glance && !r.Sample }) {
-		high, err = s.HighWatermark(ctx)
-	}
-	return entries, high, err
+	return entries, nil
 }
 
 // oldestFor lets a standby answer a sample outside a migration as it stands, since to name the present would be a write.

@@ -54,7 +54,19 @@ func bindRange(q *store.Query, r *catalog.Relation, bounds side.Range) (string, 
 }
 
 // Scan implements side.Reader.
-func (s *Reader) Scan(ctx context.Context, request side.ScanRequest) (side.Chunk, error) {
+func (s *Reader) Scan(ctx context.Context, request side.ScanRequest) (chunk side.Chunk, _ error) {
+	if request.Sample {
+		return s.scan(ctx, request)
+	}
+	high, err := s.ReadKept(ctx, func() (err error) {
+		chunk, err = s.scan(ctx, request)
+		return err
+	})
+	chunk.High = high
+	return chunk, err
+}
+
+func (s *Reader) scan(ctx context.Context, request side.ScanRequest) (side.Chunk, error) {
 	r, err := s.Relation(ctx, request.Table)
 	if err != nil {
 		return side.Chunk{}, err
@@ -86,9 +98,6 @@ func (s *Reader) Scan(ctx context.Context, request side.ScanRequest) (side.Chunk
 	s.sizing.Unlock()
 	if c.asksWriters() {
 		err = s.numberWriters(ctx, &c.chunk)
-	}
-	if !request.Sample && err == nil {
-		c.chunk.High, err = s.HighWatermark(ctx)
 	}
 	return c.chunk, err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/primary"
 	"github.com/tidemark/tidemark/internal/connector/postgres/standby"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/connector/postgres/wal"
@@ -32,9 +33,11 @@ func (s *Store) onStandby(ctx context.Context, asOf side.Positions, scan func(*p
 		return false, nil
 	}
 	if len(asOf) == 0 {
-		if asOf, err = s.HighWatermark(ctx); err != nil {
+		head, err := wal.Head(ctx, s.Pools.Read)
+		if err != nil {
 			return false, err
 		}
+		asOf = side.Positions{0: head}
 	}
 	refused := false
 	done = s.Pools.Standbys.Read(ctx, func(server *standby.Server) error {
@@ -108,8 +111,16 @@ const (
 	decodingCost = "about 8% of a core for each 1,000 commits a second"
 )
 
-// HighWatermark uses a connection of the reads, which may be many and must not hold up a switch.
-func (s *Store) HighWatermark(ctx context.Context) (side.Positions, error) {
-	head, err := wal.Head(ctx, s.Pools.Read)
-	return side.Positions{0: head}, err
+// ReadKept calls read. Unless that fails, it returns the high watermark once no failover can undo what was read.
+// It uses a connection of the reads, which may be many and must not hold up a switch.
+func (s *Store) ReadKept(ctx context.Context, read func() error) (side.Positions, error) {
+	term, err := primary.Term(ctx, s.Pools.Read)
+	if err == nil {
+		err = read()
+	}
+	if err != nil {
+		return nil, err
+	}
+	high, err := wal.Kept(ctx, term, s.Pools.Read)
+	return side.Positions{0: high}, err
 }

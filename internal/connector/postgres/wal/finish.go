@@ -33,6 +33,8 @@ type batch struct {
 	doubted []side.Position
 	// partitions were written to for the first time that this reader knows of.
 	partitions []partition
+	// ahead says that the changes rest on the tables as they were later.
+	ahead bool
 }
 
 type partition struct {
@@ -65,11 +67,21 @@ func (s Source) finish(ctx context.Context, b *batch, last *snapshot, born *birt
 	}
 	gone := map[side.Position]bool{}
 	for t, changes := range byTable {
-		if err := s.complete(ctx, t, changes, gone); err != nil {
+		if err := s.complete(ctx, b, t, changes, gone); err != nil {
 			return nil, err
 		}
 	}
 	return gone, nil
+}
+
+// lookUp reads rows for a batch. It takes no watermark, since the Reader takes one for several batches.
+func (s Source) lookUp(ctx context.Context, request side.LookupRequest, b *batch) ([]side.Entry, error) {
+	request.Glance, b.ahead = true, true
+	entries, _, err := s.Lookup(ctx, request)
+	for _, entry := range entries {
+		b.sizeBytes += len(entry.Row)
+	}
+	return entries, err
 }
 
 // snapshot is the transactions that had ended at some time: those before next that were not running.
@@ -112,13 +124,13 @@ func (s Source) awaitVisible(ctx context.Context, transactions []uint32, last *s
 // the change, but whatever made it differ follows in the log and is whole in
 // what it changed, so the key still ends right. A table with every version takes
 // no more from there than it must, and the Puts that it keeps of keys with no row are noted in gone.
-func (s Source) complete(ctx context.Context, t *record.Table, changes []*side.Change, gone map[side.Position]bool) error {
+func (s Source) complete(ctx context.Context, b *batch, t *record.Table, changes []*side.Change, gone map[side.Position]bool) error {
 	keys := make([]record.Key, len(changes))
 	for i, change := range changes {
 		keys[i] = change.Key
 	}
 	own := append(slices.Repeat([]byte{1}, t.Own()), make([]byte, len(t.Columns)-t.Own())...) // Only a lane may read embedded rows, so these become marks.
-	entries, _, err := s.Lookup(ctx, side.LookupRequest{Table: t, Keys: keys, Columns: own, Glance: true})
+	entries, err := s.lookUp(ctx, side.LookupRequest{Table: t, Keys: keys, Columns: own}, b)
 	if err != nil && !errors.Is(err, catalog.ErrChanged) {
 		return err
 	}

@@ -82,7 +82,7 @@ func (f *foresight) note(b *batch, takesUp bool) {
 }
 
 // lookUp notes which of the rows are there that no change has followed. Whatever has removed one of the others is in the log by then.
-func (f *foresight) lookUp(ctx context.Context, s Source) error {
+func (f *foresight) lookUp(ctx context.Context, s Source, b *batch) error {
 	open := map[*record.Table][]record.Key{}
 	for _, known := range f.rows {
 		if known.open {
@@ -91,7 +91,7 @@ func (f *foresight) lookUp(ctx context.Context, s Source) error {
 	}
 	for t, all := range open {
 		for keys := range slices.Chunk(all, fetchedRows) {
-			entries, _, err := s.Lookup(ctx, side.LookupRequest{Table: t, Keys: keys, KeysOnly: true, Glance: true})
+			entries, err := s.lookUp(ctx, side.LookupRequest{Table: t, Keys: keys, KeysOnly: true}, b)
 			if errors.Is(err, catalog.ErrChanged) { // its batch will say so
 				break
 			} else if err != nil {
@@ -129,7 +129,7 @@ func (l *Log) foresee(ctx context.Context, first *batch) (foresight, error) {
 	}
 	if err := readOn(true); err != nil {
 		return f, err
-	} else if err := f.lookUp(ctx, l.source); err != nil {
+	} else if err := f.lookUp(ctx, l.source, first); err != nil {
 		return f, err
 	}
 	return f, readOn(false)

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
-	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -132,22 +131,9 @@ func (s Source) links(ctx context.Context, t *record.Table, climbers []climber, 
 	for _, i := range link {
 		request.Columns[i] = 1
 	}
-	entries, high, err := s.Lookup(ctx, request)
+	entries, err := s.lookUp(ctx, request, b)
 	for _, entry := range entries {
 		rows[string(entry.Key)] = entry.Row
 	}
-	b.Seen = max(b.Seen, high[0].Commit)
 	return rows, err
-}
-
-// AwaitHeirs returns once a commit has reached the standbys for which the slot's readers wait, if there are any.
-func (s Slot) AwaitHeirs(ctx context.Context, commit uint64) error {
-	var failsOver bool
-	if err := s.Pool.QueryRow(ctx, "SELECT "+wantsFailover).Scan(&failsOver); err != nil || !failsOver {
-		return err
-	}
-	return state.Poll(ctx, visibilityPollGap, func() (bool, error) {
-		safe, _, err := s.horizon(ctx)
-		return uint64(safe) > commit, err
-	})
 }

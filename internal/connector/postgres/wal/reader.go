@@ -3,7 +3,9 @@ package wal
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -18,7 +20,14 @@ type Reader struct {
 	ahead   foresight
 	// spent says that log cannot go on from there.
 	spent bool
+	// ready has the batches that Next is yet to return.
+	ready []*batch
+	// waited is how long the last wait for the heirs took.
+	waited time.Duration
 }
+
+// keptBytes bounds the batches that share one wait for the heirs. A wait for each would tie replay's rate to their lag.
+const keptBytes = 16 << 20
 
 // NewReader starts to read after request.After.
 func NewReader(ctx context.Context, source Source, request side.LogRequest) (*Reader, error) {
@@ -31,22 +40,62 @@ func NewReader(ctx context.Context, source Source, request side.LogRequest) (*Re
 	return r, nil
 }
 
-// Next returns the next batch once queries can see all of its transactions.
-func (r *Reader) Next(ctx context.Context) (side.LogBatch, error) {
+// Next returns the next batch once queries can see all of its transactions, and no promotion can undo what was read for it.
+func (r *Reader) Next(ctx context.Context) (next side.LogBatch, err error) {
+	if len(r.ready) == 0 {
+		if r.ready, err = r.finishSome(ctx); err != nil {
+			return next, err
+		}
+	}
+	next = r.ready[0].LogBatch
+	r.ready = slices.Delete(r.ready, 0, 1)
+	return next, context.Cause(r.log.Load().term)
+}
+
+// finishSome returns the next batch. If that has to wait for heirs, it first takes on queued ones, for about as long as the wait will be.
+func (r *Reader) finishSome(ctx context.Context) ([]*batch, error) {
+	first, err := r.finishNext(ctx)
+	if err != nil {
+		return nil, err
+	}
+	some := []*batch{first}
+	if !first.ahead {
+		return some, nil
+	}
+	l, until := r.log.Load(), time.Now().Add(r.waited)
+	for b, bytes := first, first.sizeBytes; l.failsOver && len(l.batches) > 0 && !r.spent && !b.Urgent && bytes < keptBytes && time.Now().Before(until); bytes += b.sizeBytes {
+		if b, err = r.finishNext(ctx); err != nil {
+			return nil, err
+		}
+		some = append(some, b)
+	}
+	began := time.Now()
+	high, err := Kept(ctx, l.term, l.source.Slot.Pool)
+	if r.waited = time.Since(began); err != nil {
+		return nil, err
+	}
+	for _, b := range some {
+		b.Seen = high.Commit
+	}
+	return some, nil
+}
+
+// finishNext returns the next batch with all that the log lacked.
+func (r *Reader) finishNext(ctx context.Context) (*batch, error) {
 	b, err := r.take(ctx)
 	if err != nil {
-		return side.LogBatch{}, err
+		return nil, err
 	}
 	l := r.log.Load()
 	gone, err := l.source.finish(ctx, b, &l.snapshot, &l.births)
 	if err != nil {
-		return side.LogBatch{}, err
+		return nil, err
 	}
 	if open := b.acquit(gone); len(open) > 0 {
 		if r.ahead.through.Before(b.doubted[len(b.doubted)-1]) {
 			r.spent = true
 			if r.ahead, err = l.foresee(ctx, b); err != nil {
-				return side.LogBatch{}, err
+				return nil, err
 			}
 		}
 		for at, row := range open {
@@ -57,7 +106,7 @@ func (r *Reader) Next(ctx context.Context) (side.LogBatch, error) {
 		r.ahead = foresight{}
 	}
 	r.request.After = b.Through
-	return b.LogBatch, context.Cause(l.term)
+	return b, nil
 }
 
 func (r *Reader) take(ctx context.Context) (*batch, error) {

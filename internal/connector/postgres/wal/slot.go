@@ -39,11 +39,16 @@ func resumeAt(p side.Position) pglogrepl.LSN {
 // tail, Head commits an empty message after it.
 // Aurora's pg_logical_emit_message may return another position than the log's, so its result is not used.
 func Head(ctx context.Context, pool *pgxpool.Pool) (side.Position, error) {
-	var end pglogrepl.LSN
-	err := pool.QueryRow(ctx, `
-		SELECT head::text, CASE WHEN head > pg_current_wal_flush_lsn() THEN pg_logical_emit_message(true, 'tidemark head', '') END
-		FROM pg_current_wal_insert_lsn() AS head, set_config('synchronous_commit', 'local', true)`).Scan(&end, nil)
+	end, _, err := logEnd(ctx, pool)
 	return Before(end), err
+}
+
+// logEnd is Head, and also tells whether the server wantsFailover.
+func logEnd(ctx context.Context, pool *pgxpool.Pool) (end pglogrepl.LSN, failsOver bool, err error) {
+	err = pool.QueryRow(ctx, `
+		SELECT head::text, `+wantsFailover+`, CASE WHEN head > pg_current_wal_flush_lsn() THEN pg_logical_emit_message(true, 'tidemark head', '') END
+		FROM pg_current_wal_insert_lsn() AS head, set_config('synchronous_commit', 'local', true)`).Scan(&end, &failsOver, nil)
+	return end, failsOver, err
 }
 
 type slotStatus struct {
