@@ -99,6 +99,8 @@ type Change struct {
 	Inserted bool
 	// Repair says that a comparison has brought the change, and not the log.
 	Repair bool
+	// Orphaned marks a Reshape that stands for a change to a family, after which an embedded row has no parent.
+	Orphaned bool
 	// Reread says that the log lacked part of the change, which was taken from the table as it was later. Another reading may differ.
 	Reread   bool
 	Table    *record.Table // one of Config.Tables

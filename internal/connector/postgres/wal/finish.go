@@ -71,7 +71,7 @@ func (s Source) finish(ctx context.Context, b *batch, last *snapshot, born *birt
 			return nil, err
 		}
 	}
-	return gone, nil
+	return gone, s.findOrphans(ctx, b)
 }
 
 // lookUp reads rows for a batch. It takes no watermark, since the Reader takes one for several batches.

@@ -26,6 +26,15 @@ type place struct {
 
 func (p place) link() []int { return p.parent.Columns[p.column].Embeds.Link }
 
+// parentOf returns the key that an embedded row links to.
+func (p place) parentOf(row record.Row) record.Key {
+	link := make([]record.Value, len(p.link()))
+	for i, column := range p.link() {
+		link[i] = row.At(column)
+	}
+	return p.parent.AppendKey(nil, link...)
+}
+
 func lineageOf(tables []*record.Table) lineage {
 	all := lineage{}
 	for _, t := range tables {
@@ -76,14 +85,9 @@ func (s Source) findRoots(ctx context.Context, b *batch) error {
 		return nil
 	}
 	waiting := map[*record.Table][]climber{}
-	var link []record.Value
 	climb := func(mark *side.Change, t *record.Table, row record.Row) {
 		at := s.lineage[t]
-		link = link[:0]
-		for _, i := range at.link() {
-			link = append(link, row.At(i))
-		}
-		waiting[at.parent] = append(waiting[at.parent], climber{mark, at.parent.AppendKey(nil, link...), at.column})
+		waiting[at.parent] = append(waiting[at.parent], climber{mark, at.parentOf(row), at.column})
 	}
 	for i := range b.Changes {
 		if mark := &b.Changes[i]; mark.Child != nil && mark.Kind == side.Put {
