@@ -39,6 +39,8 @@ func TestPlacement(t *testing.T) {
 		"ALargeTableGetsItsShardIndexLast":   largeTableGetsItsShardIndexLast,
 		"AStagedTableLands":                  stagedTableLands,
 		"TooManyNotesLandATableEarly":        tooManyNotesLandATableEarly,
+		"ARereadKeepsWhatTheSourceHasLost":   rereadKeepsWhatTheSourceHasLost,
+		"NotesOfAnEarlierReleaseStillDelete": notesOfAnEarlierReleaseStillDelete,
 		"ALandedTableShowsOnlyTrueRows":      landedTableShowsOnlyTrueRows,
 		"ALandingTakesNoRowAway":             landingTakesNoRowAway,
 		"ACopyThatARestoreCutOffEnds":        copyThatARestoreCutOffEnds,

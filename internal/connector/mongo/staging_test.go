@@ -130,8 +130,9 @@ func tooManyNotesLandATableEarly(t *testing.T, c *mongotest.Cluster) {
 	f := staged(t, c, 3)
 	loader, source := f.open(), manyAccounts(20, 0)
 	f.okay(loader.Load(f.ctx, f.loadOf(source[:10]...)))
+	f.replay(f.delete(f.key(19)))
 	for range 2 { // a key that its lane has just noted counts once
-		f.replay(f.put(balanceOnly(1, 1)), f.put(balanceOnly(11, 1)), f.delete(f.key(19)))
+		f.replay(f.put(balanceOnly(1, 1)), f.put(balanceOnly(11, 1)))
 		f.ok(f.side.BoundNotes(f.ctx, f.config.Tables))
 		f.wantRows()
 	}

@@ -10,6 +10,7 @@
 // keys that change. The table lands when that collection is renamed to its own, which makes every late load fail. Each
 // lane then reads its noted keys again, and writes the rows once it has passed that read, merged with the changes
 // since. Until then replay passes over a noted key's partial changes, so a stored row is always one that the source had.
+// A key that the read finds absent is deleted only if the log has deleted it. The sweep reports any other as extra.
 // A side that has served, and is restored to the middle of a copy, ends that copy: see EndCutOffCopies.
 //
 // # Claims

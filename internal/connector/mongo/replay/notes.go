@@ -23,7 +23,7 @@ import (
 const (
 	// A page has at most keysPerPage, and a lane takes at most pagesAtOnce of one table.
 	keysPerPage, pagesAtOnce = 256, 128
-	// A lane remembers between recentNotes and twice as many keys, and does not note those again.
+	// A lane remembers between recentNotes and twice as many keys, and notes those again only if they are deleted.
 	recentNotes = 2048
 )
 
@@ -35,6 +35,8 @@ type page struct {
 	Keys  []byte `bson:"keys"` // a record.Pack
 	// Noted has the entryOf each key. Its name is store.NotedField.
 	Noted [][]byte `bson:"noted,omitempty"`
+	// Gone has those of Noted whose rows were deleted. A page that lacks the field may have any of them for that reason.
+	Gone [][]byte `bson:"gone"`
 }
 
 // notebook is what a process remembers of the notes.
@@ -121,11 +123,14 @@ func (s *Receiver) shelves() []*mongo.Collection {
 	return []*mongo.Collection{s.Control, s.DB.Collection(s.NotesName())}
 }
 
-func (s *Receiver) appendPages(pages []page, prefix string, lane side.Lane, batch side.Batch, all []record.Key) []page {
+func (s *Receiver) appendPages(pages []page, prefix string, lane side.Lane, batch side.Batch, all []record.Key, deleted func(record.Key) bool) []page {
 	for keys := range slices.Chunk(all, keysPerPage) {
-		p := page{ID: fmt.Sprintf("%s%016x%s", prefix, batch.To.Batches, rand.Text()[:12]), Place: s.Guards.PlaceOf(lane), Count: len(keys)}
+		p := page{ID: fmt.Sprintf("%s%016x%s", prefix, batch.To.Batches, rand.Text()[:12]), Place: s.Guards.PlaceOf(lane), Count: len(keys), Gone: [][]byte{}}
 		for _, key := range keys {
 			p.Keys, p.Noted = record.Pack(p.Keys).Append(key), append(p.Noted, entryOf(prefix, key))
+			if deleted(key) {
+				p.Gone = append(p.Gone, entryOf(prefix, key))
+			}
 		}
 		pages = append(pages, p)
 	}
@@ -133,7 +138,7 @@ func (s *Receiver) appendPages(pages []page, prefix string, lane side.Lane, batc
 }
 
 // keepNotes does a batch's work on the notes, in its transaction. It returns the changes that are to be written, and the notes that stand for the others.
-func (s *Receiver) keepNotes(ctx context.Context, v *store.View, batch side.Batch, changes []side.Change) (rest []side.Change, noted []note, _ error) {
+func (s *Receiver) keepNotes(ctx context.Context, v *store.View, batch side.Batch, changes []side.Change) (rest []side.Change, noted []note, err error) {
 	if len(s.Config.Placement.Staged) == 0 {
 		return changes, nil, nil
 	}
@@ -141,7 +146,11 @@ func (s *Receiver) keepNotes(ctx context.Context, v *store.View, batch side.Batc
 	pages := map[side.Lane][]page{}
 	var taken []string
 	for _, notes := range batch.Notes {
-		taken, pages[batch.Lane] = append(taken, notes.Pages...), s.appendPages(pages[batch.Lane], path.Dir(notes.Pages[0])+"/", batch.Lane, batch, notes.Keys)
+		var deleted func(record.Key) bool
+		if changes, deleted, err = s.sparingLostRows(ctx, v, batch.Lane, notes, changes); err != nil {
+			return nil, nil, err
+		}
+		taken, pages[batch.Lane] = append(taken, notes.Pages...), s.appendPages(pages[batch.Lane], path.Dir(notes.Pages[0])+"/", batch.Lane, batch, notes.Keys, deleted)
 	}
 	if len(taken) > 0 {
 		// Notes that are gone may be an earlier copy's.
@@ -151,6 +160,8 @@ func (s *Receiver) keepNotes(ctx context.Context, v *store.View, batch side.Batc
 		} else if int(result.DeletedCount) < len(taken) {
 			return nil, nil, side.ErrCursorMoved
 		}
+	} else if err := s.revokeDeletions(ctx, v, changes); err != nil {
+		return nil, nil, err
 	}
 	rest, noted = s.divert(v, batch, changes, pages)
 	for lane, some := range pages {
@@ -163,7 +174,7 @@ func (s *Receiver) keepNotes(ctx context.Context, v *store.View, batch side.Batc
 	if len(batch.Notes) > 0 { // Its partial changes are those that were passed over.
 		return rest, noted, nil
 	}
-	rest, err := s.withoutStalePatches(ctx, v, rest)
+	rest, err = s.withoutStalePatches(ctx, v, rest)
 	return rest, noted, err
 }
 
@@ -182,12 +193,16 @@ func (s *Receiver) divert(v *store.View, batch side.Batch, changes []side.Change
 		table string
 		lane  side.Lane
 	}
-	keys := map[shelf][]record.Key{}
+	keys, deleted := map[shelf][]record.Key{}, map[note]bool{}
 	s.notebook.withRecent(batch.Lane, func(recent *recentKeys) {
 		for _, c := range changes {
-			if g, staged := loading[c.Table.Name]; !staged {
+			g, staged := loading[c.Table.Name]
+			if !staged {
 				rest = append(rest, c)
-			} else if n := (note{g.Table, g.Generation, string(c.Key)}); !recent.has(n) {
+				continue
+			}
+			n := note{g.Table, g.Generation, string(c.Key)}
+			if deleted[n] = c.Kind == side.Delete; deleted[n] || !recent.has(n) {
 				to := shelf{g.Table, batch.Lane}
 				if len(batch.With) > 0 {
 					to.lane.Index = s.LaneOf(c.Table, c.Key)
@@ -197,7 +212,10 @@ func (s *Receiver) divert(v *store.View, batch side.Batch, changes []side.Change
 		}
 	})
 	for to, some := range keys {
-		pages[to.lane] = s.appendPages(pages[to.lane], s.pagesOf(loading[to.table], to.lane), to.lane, batch, some)
+		g := loading[to.table]
+		pages[to.lane] = s.appendPages(pages[to.lane], s.pagesOf(g, to.lane), to.lane, batch, some, func(key record.Key) bool {
+			return deleted[note{g.Table, g.Generation, string(key)}]
+		})
 	}
 	return rest, noted
 }
@@ -230,7 +248,7 @@ func (s *Receiver) Notes(ctx context.Context, lane side.Lane, t *record.Table, a
 	}
 	ids := append(store.Under(s.pagesOf(landed[at], lane)), bson.E{Key: "$gt", Value: after})
 	filter := store.Doc("_id", ids, "place", s.Guards.PlaceOf(lane))
-	found, err := s.shelfOf(lane).Find(ctx, filter, options.Find().SetProjection(store.Doc(store.NotedField, 0)).SetHint(byID).SetLimit(int64(min(most, pagesAtOnce))).SetBatchSize(pagesAtOnce+1))
+	found, err := s.shelfOf(lane).Find(ctx, filter, options.Find().SetProjection(store.Doc(store.NotedField, 0, goneField, 0)).SetHint(byID).SetLimit(int64(min(most, pagesAtOnce))).SetBatchSize(pagesAtOnce+1))
 	pages, err := store.All[page](ctx, found, err)
 	seen := map[string]bool{}
 	for i := 0; i < len(pages) && len(notes.Keys) < most && err == nil; i++ {

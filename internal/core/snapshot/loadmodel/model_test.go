@@ -9,8 +9,10 @@ import (
 type setting struct {
 	commits, faults int8
 
-	sleeper, bounded, staleListings         bool
-	crashes, restarts, elections, strangers bool
+	sleeper, bounded, staleListings                 bool
+	crashes, restarts, elections, strangers, losses bool
+	// oneView keeps a batch from acting on an earlier stage than the last one did, as a new owner's can until the next barrier.
+	oneView bool
 	// anyOrder lets a row go back, so that the search goes on to a lasting harm.
 	anyOrder bool
 }
@@ -22,6 +24,7 @@ var (
 	lateLeader = setting{commits: 2, sleeper: true, faults: 1, restarts: true}
 	elections  = setting{commits: 2, sleeper: true, faults: 2, elections: true}
 	intruders  = setting{commits: 2, faults: 1, strangers: true}
+	lostRows   = setting{commits: 3, faults: 1, bounded: true, losses: true, oneView: true}
 	allAtOnce  = setting{commits: 2, faults: 1, sleeper: true, bounded: true, staleListings: true, crashes: true, restarts: true, elections: true}
 )
 
@@ -36,6 +39,9 @@ const (
 	lastNoteBeforeFirstRead
 	readNotedKeys
 	deleteAbsentKeys
+	deleteOnlyAsNoted
+	noteEveryDeletion
+	revokeDeletions
 	compareCursor
 	holdRereads
 	mergeByColumn
@@ -73,7 +79,7 @@ func TestNoOrderOfStepsDoesHarm(t *testing.T) {
 	t.Parallel()
 	for name, in := range map[string]setting{
 		"a hot key": hotKey, "many notes": manyNotes, "a late loader": lateLoader, "a late leader": lateLeader,
-		"elections": elections, "intruders": intruders, "all at once": allAtOnce,
+		"elections": elections, "intruders": intruders, "lost rows": lostRows, "all at once": allAtOnce,
 	} {
 		expect(t, name, in, nothing, none)
 	}
@@ -93,6 +99,9 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 		lastNoteBeforeFirstRead:   {"no note follows the first re-read", hotKey, wrongRow},
 		readNotedKeys:             {"noted keys are read again", hotKey, wrongRow},
 		deleteAbsentKeys:          {"a key that is gone is deleted", hotKey, wrongRow},
+		deleteOnlyAsNoted:         {"a key is deleted only if its note says so", lostRows, lastCopy},
+		noteEveryDeletion:         {"a deletion is noted though its key has a note", hotKey, wrongRow},
+		revokeDeletions:           {"a new row revokes its key's noted deletion", lostRows, lastCopy},
 		compareCursor:             {"a re-read names its cursor", hotKey, wrongRow},
 		holdRereads:               {"a re-read waits for its lane", hotKey, outOfOrder},
 		mergeByColumn:             {"a held row takes in the partial changes that pass", hotKey, wrongRow},

@@ -38,7 +38,7 @@ func (m *model) step(w *world, name string, can bool, change func(w *world)) {
 }
 
 func (m *model) write(w *world) {
-	old, n, can := w.log[w.end].row, w.end+2, w.end < m.commits && w.step < cutOver
+	old, n, can := w.log[w.end].row, w.end+2, w.end < m.commits && w.step < cutOver && !w.lost
 	add := func(name string, can bool, c commit) {
 		m.step(w, name, can, func(w *world) { w.end++; w.log[w.end] = c })
 	}
@@ -100,7 +100,7 @@ func (m *model) deliver(w *world) {
 
 func (m *model) load(w *world) {
 	g := w.generation
-	now := read{g, w.end, w.log[w.end].row}
+	now := read{g, w.end, w.present()}
 	m.step(w, "read the chunk", w.step == open && !w.stored && w.chunk.generation == 0, func(w *world) { w.chunk = now })
 	m.step(w, "the sleeper reads", m.sleeper && w.step == open && w.sleeper.generation == 0 && now.row.exists(), func(w *world) { w.sleeper = now })
 	m.step(w, "a majority has the document", w.staging[g].unsure, func(w *world) { w.staging[g].unsure = false })
@@ -149,8 +149,11 @@ func (m *model) insert(w *world, r read) bool {
 }
 
 func (m *model) replay(w *world) {
-	for acted := w.floor; acted <= w.stage; acted++ {
+	for acted := max(w.floor, w.acted); acted <= w.stage; acted++ {
 		pass := func(w *world) {
+			if m.oneView {
+				w.acted = acted
+			}
 			if w.lane.at++; w.step > wiping && (acted > unstaged || !m.keeps(writeNothingBeforeNotes)) {
 				m.apply(w, w.log[w.lane.at], acted)
 			}
@@ -183,9 +186,13 @@ func (m *model) merge(w *world, c commit) {
 
 func (m *model) apply(w *world, c commit, acted stage) {
 	marking := w.step < clean
+	if c.kind == put && m.keeps(revokeDeletions) {
+		w.lane.gone = false
+	}
 	switch doc := &w.own.doc; {
 	case acted == loading:
-		w.lane.noted, w.remembered = w.lane.noted || !w.remembered, true
+		notes := !w.remembered || c.kind == remove && m.keeps(noteEveryDeletion)
+		w.lane.noted, w.lane.gone, w.remembered = w.lane.noted || notes, w.lane.gone || notes && c.kind == remove, true
 	case c.kind == put:
 		*doc = document{row: c.row}
 	case c.kind == remove:
@@ -202,22 +209,26 @@ func (m *model) apply(w *world, c commit, acted stage) {
 func (m *model) readAgain(w *world) {
 	r, listed := w.reread, w.lane.noted || m.staleListings
 	m.step(w, "read the noted key", w.stage == landed && listed && r.generation != w.generation, func(w *world) {
-		now := w.log[w.end].row
+		now := w.present()
 		w.reread, w.needless, w.gathered = read{w.generation, w.end, now}, now.exists() && w.own.doc == document{row: now}, 0
 	})
 	due := r.generation != 0 && (r.high <= w.lane.at || !m.keeps(holdRereads))
 	accepted := w.lane.noted && r.generation == w.generation
 	for acted := w.floor; acted <= w.stage; acted++ {
 		m.step(w, "the re-read commits", due && accepted, func(w *world) {
-			needless, gathered := w.needless, w.gathered
-			w.lane.noted, w.reread, w.needless, w.gathered = false, read{}, false, 0
+			needless, gathered, gone := w.needless, w.gathered, w.lane.gone
+			w.lane.noted, w.lane.gone, w.reread, w.needless, w.gathered = false, false, read{}, false, 0
 			switch {
 			case gathered != 0:
 				m.apply(w, commit{patch, row{short: gathered}}, acted)
 			case needless:
 			case r.row.exists():
 				m.apply(w, commit{put, r.row}, acted)
+			case !gone && m.keeps(deleteOnlyAsNoted):
 			case m.keeps(deleteAbsentKeys):
+				if w.own.doc.exists() && w.log[w.lane.at].row.exists() && w.lost {
+					w.harm = lastCopy
+				}
 				m.apply(w, commit{kind: remove}, acted)
 			}
 		})
@@ -236,8 +247,9 @@ func (m *model) fail(before *world) {
 	})
 	m.step(w, "a TRUNCATE or a recopy starts a generation", m.restarts && w.step < cutOver && g < mostGenerations, func(w *world) {
 		w.generation++
-		w.step, w.stage, w.floor, w.chunk, w.stored, w.lane.noted, w.remembered = wiping, unstaged, unstaged, read{}, false, false, false
+		w.step, w.stage, w.floor, w.chunk, w.stored, w.lane, w.remembered = wiping, unstaged, unstaged, read{}, false, lane{at: w.lane.at}, false
 	})
+	m.step(w, "the source loses the row", m.losses && w.present().exists() && w.step < cutOver, func(w *world) { w.lost = true })
 	m.step(w, "an election rolls the document back", w.staging[g].unsure, func(w *world) { w.staging[g] = collection{uuid: g} })
 	m.step(w, "an insert fails for another reason", m.elections && w.chunk.generation != 0, func(w *world) {
 		w.chunk, w.stored = read{}, !m.keeps(onlyDuplicateIDIsStored)

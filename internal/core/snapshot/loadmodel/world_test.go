@@ -51,6 +51,8 @@ const (
 type lane struct {
 	at    int8
 	noted bool
+	// gone says that the key's last change is a noted deletion.
+	gone bool
 }
 
 // A read is the row as a loader or a lane found it, at the commit high.
@@ -89,6 +91,8 @@ type world struct {
 	step       step
 	// A transaction may act on any stage from floor, which is that of the latest barrier, to stage.
 	stage, floor stage
+	// acted is the stage of the lane's last batch, under oneView.
+	acted stage
 	// replaces has the UUID that each generation's rename expects under the table's name. Once sent, it may come at any time.
 	replaces [mostGenerations + 1]int8
 	sent     [mostGenerations + 1]bool
@@ -110,6 +114,8 @@ type world struct {
 	shown row
 
 	faults int8
+	// lost says that the source has lost the row, with nothing in the log.
+	lost bool
 	// halted says that a stranger's doing is the operator's to settle.
 	halted bool
 	harm   harm
@@ -125,21 +131,30 @@ const (
 	lateLoad
 	freeName
 	lostCollection
+	lastCopy
 	stuck
 )
 
 func (h harm) String() string {
 	return [...]string{
 		"no harm", "a wrong row", "a row goes back", "a row that the source never had", "a late load makes a collection",
-		"the table's name is free for the application's writes", "a stranger's collection is dropped", "no way to a cutover",
+		"the table's name is free for the application's writes", "a stranger's collection is dropped", "the last copy of a row is deleted", "no way to a cutover",
 	}[h]
+}
+
+// present is the row as a read finds it.
+func (w *world) present() row {
+	if w.lost {
+		return row{}
+	}
+	return w.log[w.end].row
 }
 
 // show takes in the table's document, whose columns may only move on through the log.
 func (w *world) show(before collection) {
 	doc := w.own.doc
 	switch {
-	case w.step == wiping || w.step == served || w.halted:
+	case w.step == wiping || w.step == served || w.halted || w.lost:
 		w.shown = row{}
 	case doc.exists():
 		if doc.short < w.shown.short || !doc.marked && doc.long < w.shown.long {
@@ -170,6 +185,8 @@ func harmIn(w *world) harm {
 		return w.harm
 	case w.own.uuid == 0:
 		return freeName
+	case w.lost: // the sweep reports what is left of it
+		return none
 	case w.step >= clean && w.own.doc != document{row: want}:
 		return wrongRow
 	}
