@@ -23,6 +23,7 @@ type counter struct {
 	Step       int64      `bson:"step"`
 	End        int64      `bson:"end"`
 	Cycles     bool       `bson:"cycles,omitempty"`
+	Fit        *int64     `bson:"fit,omitempty"`
 	SharedWith string     `bson:"sharedWith,omitempty"`
 	Drawn      *int64     `bson:"-"`
 	Spare      []side.Run `bson:"-"`

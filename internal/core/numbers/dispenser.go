@@ -57,7 +57,7 @@ func (d *Dispenser) Next(ctx context.Context, sequence string, count int64) ([]i
 			}
 			return served, nil
 		}
-		if _, err := d.fill(ctx, sequence, b, func() int64 { return b.nextSize(count) }); err != nil {
+		if _, err := d.fill(ctx, sequence, b, func() order { return b.nextOrder(count) }); err != nil {
 			b.mu.Lock()
 			if b.taken.IsZero() && b.unheard == nil {
 				d.blocks.CompareAndDelete(sequence, b)
@@ -83,16 +83,17 @@ func (d *Dispenser) serve(b *block, count int64) (_ []int64, refill bool) {
 	return Spell(make([]int64, 0, count), served, b.counter.Step), refill
 }
 
-// nextSize returns how many numbers to take so that count can be served.
-func (b *block) nextSize(count int64) int64 {
-	size := count - total(b.runs)
+// nextOrder returns how many numbers to take so that count can be served.
+func (b *block) nextOrder(count int64) order {
+	needed := count - total(b.runs)
+	size := needed
 	if size > 0 {
 		if time.Since(b.taken) < blockLife {
 			size = max(size, min(2*b.size, largestBlock))
 		}
 		b.size = size
 	}
-	return size
+	return order{needed, size}
 }
 
 // wanted returns how many numbers a block should have spare. Those of a sequence that cycles would meet their next round.
@@ -100,22 +101,22 @@ func (d *Dispenser) wanted(b *block) int64 {
 	if b.counter.Cycles && !d.own(b.counter) || len(b.runs) >= mostRuns {
 		return 0
 	}
-	return int64(min(uint64(max(b.given, leastSpare)), mostSpare, Left(b.counter)/ShareOfRest))
+	return min(max(b.given, leastSpare), mostSpare, spare(b.counter))
 }
 
 // fill adds up to as many numbers as lacking says, and reports whether any were lacking.
-func (d *Dispenser) fill(ctx context.Context, sequence string, b *block, lacking func() int64) (bool, error) {
+func (d *Dispenser) fill(ctx context.Context, sequence string, b *block, lacking func() order) (bool, error) {
 	if err := b.taking.Acquire(ctx); err != nil {
 		return false, err
 	}
 	defer b.taking.Release()
 	b.mu.Lock()
-	count, unheard := lacking(), b.unheard
+	o, unheard := lacking(), b.unheard
 	b.mu.Unlock()
-	if count <= 0 {
+	if o.wanted <= 0 {
 		return false, nil
 	}
-	runs, c, err := d.takeAgain(ctx, sequence, count, unheard)
+	runs, c, err := d.takeAgain(ctx, sequence, o, unheard)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.unheard = nil; err != nil {
@@ -139,7 +140,7 @@ func (d *Dispenser) fill(ctx context.Context, sequence string, b *block, lacking
 }
 
 // takeAgain is take, but first offers the witness the numbers that it has not heard of, if there are any.
-func (d *Dispenser) takeAgain(ctx context.Context, sequence string, count int64, unheard *taken) ([]side.Run, side.Counter, error) {
+func (d *Dispenser) takeAgain(ctx context.Context, sequence string, o order, unheard *taken) ([]side.Run, side.Counter, error) {
 	if unheard != nil {
 		if fresh, err := d.unheardOf(ctx, unheard.runs, unheard.counter); err != nil {
 			return unheard.runs, unheard.counter, err
@@ -147,7 +148,7 @@ func (d *Dispenser) takeAgain(ctx context.Context, sequence string, count int64,
 			return fresh, unheard.counter, nil
 		}
 	}
-	return d.take(ctx, sequence, count)
+	return d.take(ctx, sequence, o)
 }
 
 // refill reserves until a block has the spare numbers that it should.
@@ -156,7 +157,7 @@ func (d *Dispenser) refill(ctx context.Context, sequence string, b *block) {
 	defer cancel()
 	var err error
 	for more := true; more; {
-		more, err = d.fill(ctx, sequence, b, func() int64 { return d.wanted(b) - total(b.runs) })
+		more, err = d.fill(ctx, sequence, b, func() order { return order{wanted: d.wanted(b) - total(b.runs)} })
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()

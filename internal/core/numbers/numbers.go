@@ -52,6 +52,14 @@ func Left(c side.Counter) uint64 {
 	return (uint64(c.Last) - uint64(c.End)) / -uint64(c.Step)
 }
 
+// spare returns how many of a counter's numbers may be taken before anyone asks for them.
+func spare(c side.Counter) int64 {
+	if c.Fit != nil && ahead(c, *c.Fit) {
+		c.End = *c.Fit
+	}
+	return int64(Left(c) / ShareOfRest)
+}
+
 func ahead(c side.Counter, n int64) bool { return c.Step > 0 && n > c.Last || c.Step < 0 && n < c.Last }
 
 func total(runs []side.Run) (n int64) {
@@ -104,7 +112,7 @@ func (k Keeper) join(c, source side.Counter) (_ side.Counter, runs []side.Run) {
 	if !k.current(c) || c.Step != source.Step {
 		c.Given, c.Migration, c.Epoch = 0, k.Migration, k.Epoch
 	}
-	c.Sequence, c.Step, c.End, c.Cycles, c.SharedWith = source.Sequence, source.Step, source.End, source.Cycles, source.SharedWith
+	c.Sequence, c.Step, c.End, c.Cycles, c.Fit, c.SharedWith = source.Sequence, source.Step, source.End, source.Cycles, source.Fit, source.SharedWith
 	for _, run := range source.Spare {
 		if !binding || ahead(c, run.First) { // Otherwise another draw has overtaken this one, or the source has gone back.
 			runs = append(runs, run)
@@ -128,16 +136,19 @@ func (k Keeper) swap(ctx context.Context, was, now side.Counter) (bool, error) {
 	return k.Target.SwapCounters(ctx, []side.Counter{was}, []side.Counter{now})
 }
 
-// take returns at least one number and at most count, and the counter as it then stands.
+// order asks for numbers: those that a caller waits for, or as many as are wanted if the rest may be spare.
+type order struct{ needed, wanted int64 }
+
+// take returns at least one number and at most as many as are ordered, and the counter as it then stands.
 // If only the witness fails, it returns them with the error, and they may not be given yet.
-func (k Keeper) take(ctx context.Context, sequence string, count int64) ([]side.Run, side.Counter, error) {
+func (k Keeper) take(ctx context.Context, sequence string, o order) ([]side.Run, side.Counter, error) {
 	for {
 		was, err := k.load(ctx, sequence)
 		if err != nil {
 			return nil, was, err
 		}
 		var runs []side.Run
-		now, swapped := was, false
+		now, swapped, count := was, false, max(1, o.needed, min(o.wanted, spare(was)))
 		switch {
 		case k.own(was) && Left(was) == 0:
 			err = ErrExhausted

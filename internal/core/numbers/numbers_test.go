@@ -340,7 +340,7 @@ func TestASourceThatHasGoneBackIsToldOnceOrElseDrawnPastTheCounter(t *testing.T)
 		s := newSides(50, 1, math.MaxInt64)
 		must(t, s.keeper(1).Set(t.Context()))
 		s.sequence.Last, s.deaf = 0, deaf
-		if runs, _, err := s.keeper(1).take(t.Context(), "s", 1); err != nil || runs[0].First != 51 || !deaf && s.draws != 1 {
+		if runs, _, err := s.keeper(1).take(t.Context(), "s", order{needed: 1}); err != nil || runs[0].First != 51 || !deaf && s.draws != 1 {
 			t.Errorf("got %v in %d draws: %v", runs, s.draws, err)
 		}
 	}

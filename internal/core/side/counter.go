@@ -17,6 +17,8 @@ type Counter struct {
 	// Last is the furthest number that has been given out or reserved. The next is a Step further, unless that is past End.
 	Last, Step, End int64
 	Cycles          bool
+	// Fit, if set, is the furthest number that the sequence's columns can hold, where that comes before End. It bounds only what is kept spare.
+	Fit *int64
 	// SharedWith names a table that stays on the source and may draw from the sequence too, if there is one.
 	SharedWith string
 	// Drawn, if set, is a number that the sequence has reached by being drawn from. Last may be further, as after a crash. It is never stored.

@@ -25,14 +25,17 @@ import (
 const routineWords = `regexp_split_to_array(
 	(SELECT body || ' ' || lower(body) FROM coalesce(pg_get_function_sqlbody(p.oid), p.prosrc) AS body), '[^\w$]+')`
 
+// plannedTables takes the schemas and names of the migration's tables.
+const plannedTables = `
+	SELECT c.oid FROM unnest($1::text[], $2::text[]) AS t (schema, name)
+	JOIN pg_catalog.pg_namespace n ON nspname = schema::name JOIN pg_catalog.pg_class c ON (relname, relnamespace) = (t.name::name, n.oid)`
+
 // usableSequences takes the migration's tables, a sequence's name, which is empty for all, the schema tools' tables, the migration, and whether to look for sharers.
 // It leaves out those that only other tables use, or that another migration has closed. A table that an earlier migration has moved shares none.
 // A table that stays shares one that its defaults or triggers name, also through domains and functions.
 // Any table that stays may draw by a plain nextval from a sequence that no migrated table is tied to, or that cannot be closed.
 const usableSequences = `
-	WITH RECURSIVE planned AS MATERIALIZED (
-		SELECT c.oid FROM unnest($1::text[], $2::text[]) AS t (schema, name)
-		JOIN pg_catalog.pg_namespace n ON nspname = schema::name JOIN pg_catalog.pg_class c ON (relname, relnamespace) = (t.name::name, n.oid)
+	WITH RECURSIVE planned AS MATERIALIZED (` + plannedTables + `
 	), staying AS MATERIALIZED (
 		SELECT t.oid, relname, regexp_replace(t.oid::regclass::text, '^public[.]', '') AS name FROM pg_catalog.pg_class t JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
 		WHERE relkind IN ('r', 'p') AND nspname !~ '^(pg_|_tidemark|information_schema$)' AND t.oid NOT IN (TABLE planned)
@@ -219,7 +222,7 @@ func (s *Reader) CloseSequences(ctx context.Context, counters []side.Counter) er
 
 // Draw implements side.Drawer.
 func (s *Reader) Draw(ctx context.Context, name string, count int64, after *int64) (side.Counter, error) {
-	// A live side is asked for each number by itself. Only a counter needs the sharers, whose search reads the functions of all the tables that stay.
+	// A live side is asked for each number by itself. Only a counter needs its Fit, and the sharers, whose search reads the functions of all the tables that stay.
 	var sharers bool
 	if s.Config.Migration != "" {
 		if err := s.Pools.Control.QueryRow(ctx, "SELECT EXISTS (SELECT FROM _tidemark.migration WHERE step > $1)", int(side.Live)).Scan(&sharers); err != nil {
@@ -245,6 +248,11 @@ func (s *Reader) Draw(ctx context.Context, name string, count int64, after *int6
 	}
 	if count == 0 {
 		return q.Counter, nil
+	}
+	if sharers {
+		if q.Counter, err = s.fitted(ctx, q); err != nil {
+			return side.Counter{}, err
+		}
 	}
 	batch := &pgx.Batch{}
 	batch.Queue("DISCARD SEQUENCES") // What this session has cached may be from before a rollback.

@@ -5,42 +5,69 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tidemark/tidemark/internal/base/fanout"
+	"github.com/tidemark/tidemark/internal/connector/postgres/rules"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
+	"github.com/tidemark/tidemark/internal/core/numbers"
 	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// tablesAtOnce bounds the look-ups of tables' sequences.
-const tablesAtOnce = 4
+const (
+	// tablesAtOnce bounds the look-ups of tables' sequences.
+	tablesAtOnce = 4
+	// shareToSkip is what part of the numbers that are left may be skipped.
+	shareToSkip = 10
+)
 
-// skipGoals takes sequences with the ranges of their columns, and the numbers to skip.
-const skipGoals = `
-	SELECT seqrelid, last::int8, (last + steps * seqincrement)::int8
-	FROM (SELECT sequence, max(lowest) AS lowest, min(highest) AS highest FROM unnest($1::oid[], $2::int8[], $3::int8[]) AS c (sequence, lowest, highest) GROUP BY 1) AS filling
-	JOIN pg_catalog.pg_sequence ON seqrelid = sequence,
-	LATERAL (SELECT _tidemark.last_value(seqrelid)::numeric, CASE WHEN seqincrement > 0 THEN least(seqmax, highest) ELSE greatest(seqmin, lowest) END) AS now (last, bound),
-	LATERAL least($4::int8, div(bound - last, 10::numeric * seqincrement)) AS steps
-	WHERE steps > 0`
+// reaches takes sequences, a count and a factor. It says where each stands, and how far it could go with that many numbers.
+const reaches = `
+	SELECT seqrelid, last, seqincrement, least(greatest(last + $2::int8::numeric * $3::int8 * seqincrement, seqmin), seqmax)::int8
+	FROM pg_catalog.pg_sequence, _tidemark.last_value(seqrelid) AS last WHERE seqrelid = ANY ($1::oid[])`
+
+const listedGoals = "SELECT * FROM ROWS FROM (pg_catalog.unnest($1::oid[]), pg_catalog.unnest($2::int8[]), pg_catalog.unnest($3::int8[]))"
 
 // Skip implements side.Noter.
-func (s *Receiver) Skip(ctx context.Context, numbers int64) error {
-	tables := record.Apart(s.Config.Tables)
-	counters := make([][]filledBy, len(tables))
-	err := errors.Join(fanout.All(len(tables), tablesAtOnce, func(i int) (err error) {
-		counters[i], err = s.countersOf(ctx, tables[i])
-		return err
-	})...)
-	var sequences []uint32
-	var lowest, highest []int64
-	for i, t := range tables {
-		for _, c := range counters[i] {
-			low, high := c.Range(t.Columns[c.Counter.Column].Type)
-			sequences, lowest, highest = append(sequences, c.Counter.Sequence), append(lowest, low), append(highest, high)
+func (s *Receiver) Skip(ctx context.Context, count int64) error {
+	sequences, err := s.roomToSkip(ctx, count)
+	if err != nil {
+		return fmt.Errorf("find the sequences: %w", state.Translate(err))
+	}
+	var oids []uint32
+	var lasts, goals []int64
+	for oid, c := range sequences {
+		if steps := int64(numbers.Left(*c) / shareToSkip); steps > 0 {
+			oids, lasts, goals = append(oids, oid), append(lasts, c.Last), append(goals, c.Last+steps*c.Step)
 		}
 	}
-	if err == nil {
-		_, err = s.reader.AdvanceAll(ctx, skipGoals, sequences, lowest, highest, numbers)
+	_, err = s.reader.AdvanceAll(ctx, listedGoals, oids, lasts, goals)
+	return err
+}
+
+// roomToSkip returns the sequences by their OIDs. Each ends where its columns do, or where it has enough numbers left to skip count.
+func (s *Receiver) roomToSkip(ctx context.Context, count int64) (map[uint32]*side.Counter, error) {
+	tables := record.Apart(s.Config.Tables)
+	counters := make([][]filledBy, len(tables))
+	if err := errors.Join(fanout.All(len(tables), tablesAtOnce, func(i int) (err error) {
+		counters[i], err = s.countersOf(ctx, tables[i])
 		return err
+	})...); err != nil {
+		return nil, err
 	}
-	return fmt.Errorf("find the sequences: %w", state.Translate(err))
+	var filled, oids []uint32
+	for _, ofTable := range counters {
+		for _, c := range ofTable {
+			filled, oids = append(filled, c.Table), append(oids, c.Counter.Sequence)
+		}
+	}
+	var oid uint32
+	var c side.Counter
+	sequences := map[uint32]*side.Counter{}
+	rows, _ := s.Pools.Control.Query(ctx, reaches, oids, count, shareToSkip)
+	if _, err := pgx.ForEachRow(rows, []any{&oid, &c.Last, &c.Step, &c.End}, func() error { sequences[oid] = new(c); return nil }); err != nil {
+		return nil, err
+	}
+	return sequences, rules.Narrow(ctx, s.Pools.Control, filled, sequences)
 }

@@ -66,8 +66,22 @@ func (f Filler) Counter(t *record.Table, column int) (_ Counter, ok bool) {
 // drawing is a default that does more than its call to nextval, and the type beneath its column's domains.
 type drawing struct{ expression, call, baseType string }
 
+// of returns the SQL for the column's value when the sequence gives a number.
+func (d drawing) of(n int64) string {
+	number := fmt.Sprintf("('%d'::int8)", n)
+	if d.expression != "" {
+		number = strings.ReplaceAll(d.expression, d.call, number)
+	}
+	return fmt.Sprintf("(%s)::%s", number, d.baseType)
+}
+
 // Fillers returns those of some tables. It locks neither them nor their sequences.
 func Fillers(ctx context.Context, pool *pgxpool.Pool, tables []uint32) ([]Filler, error) {
+	fillers, _, err := fillersWithDefaults(ctx, pool, tables)
+	return fillers, err
+}
+
+func fillersWithDefaults(ctx context.Context, pool *pgxpool.Pool, tables []uint32) ([]Filler, []drawing, error) {
 	var drawings []drawing
 	rows, _ := pool.Query(ctx, sequencesQuery, tables)
 	fillers, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (f Filler, err error) {
@@ -84,7 +98,7 @@ func Fillers(ctx context.Context, pool *pgxpool.Pool, tables []uint32) ([]Filler
 			fillers[i].Samples, err = dated(ctx, pool, fillers[i], drawings[i])
 		}
 	}
-	return fillers, err
+	return fillers, drawings, err
 }
 
 // sample works out a default with each probe in place of its call to nextval,
@@ -96,8 +110,7 @@ func sample(ctx context.Context, pool *pgxpool.Pool, table uint32, d drawing) (m
 	}
 	samples := map[int64]string{}
 	for _, n := range probes {
-		sql := fmt.Sprintf("SELECT pg_catalog.concat((%s)::%s)", strings.ReplaceAll(d.expression, d.call, fmt.Sprintf("(%d::int8)", n)), d.baseType)
-		text, err := confine.Evaluate(ctx, pool, owner, sql)
+		text, err := confine.Evaluate(ctx, pool, owner, "SELECT pg_catalog.concat("+d.of(n)+")")
 		if err == nil {
 			samples[n] = text
 		} else if state.Transient(err) {
