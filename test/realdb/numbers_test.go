@@ -96,6 +96,10 @@ func TestNoNumberIsGivenTwiceAndADeclaredCollectionBlocksNothing(t *testing.T) {
 	m.settle()
 	m.cli.Must("finish")
 	m.wantRows("SELECT nextval('legacy_id_seq')", "(2)")
+	if first := drawNumbers(t, gateway, "quiet", 1)[0]; first != 2 {
+		t.Errorf("a sequence that nobody had drawn from goes on from %d", first)
+	}
+	m.cli.Must("finish") // A table stays, so only now is that one handed over.
 	if err := m.judge().QueryRow(t.Context(), "SELECT nextval('orders_id_seq')").Scan(&next); err == nil {
 		t.Errorf("PostgreSQL gave %d after finish", next)
 	}
@@ -104,9 +108,7 @@ func TestNoNumberIsGivenTwiceAndADeclaredCollectionBlocksNothing(t *testing.T) {
 	backup, err := counters.FindOne(t.Context(), orders).Raw()
 	m.ok(err)
 	draw("after finish")
-	if first := drawNumbers(t, gateway, "quiet", 1)[0]; first != 2 {
-		t.Errorf("a sequence that nobody had drawn from goes on from %d", first)
-	}
+	drawNumbers(t, gateway, "quiet", 5000)
 	var counter struct{ Last, Step int64 }
 	m.ok(counters.FindOneAndUpdate(t.Context(), orders, bson.M{"$inc": bson.M{"last": 1}}).Decode(&counter))
 	note(counter.Last+counter.Step, "to a plain driver")

@@ -25,6 +25,8 @@ type counter struct {
 	Cycles     bool       `bson:"cycles,omitempty"`
 	Fit        *int64     `bson:"fit,omitempty"`
 	SharedWith string     `bson:"sharedWith,omitempty"`
+	Beside     string     `bson:"-"`
+	Grant      string     `bson:"-"`
 	Drawn      *int64     `bson:"-"`
 	Spare      []side.Run `bson:"-"`
 	Given      int64      `bson:"given"`

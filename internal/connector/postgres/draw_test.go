@@ -78,13 +78,16 @@ func TestClosedSequenceGivesNothingAndRemembersItsLastNumber(t *testing.T) {
 		CREATE TRIGGER fill BEFORE INSERT ON archive FOR EACH ROW EXECUTE FUNCTION fill()`)
 	const shared = "called_id_seq 0 archive; falling_id_seq -19; free 0 archive, for all that can be told; replayed_id_seq 70; unused_id_seq 0"
 	for range 2 {
-		f.ok(f.side.CloseSequences(t.Context(), slices.DeleteFunc(want(shared), func(c side.Counter) bool { return c.SharedWith != "" })))
+		for _, c := range slices.DeleteFunc(want(shared), func(c side.Counter) bool { return c.SharedWith != "" }) {
+			closed, err := f.side.CloseSequence(t.Context(), c)
+			f.require(err == nil && closed.Last == c.Last, "%s was closed at %d: %v", c.Sequence, closed.Last, err)
+		}
 	}
 	want(shared)
 	f.want("SELECT (nextval('called_id_seq'), nextval('free'))", "(1,1)")
 	for _, sequence := range []string{"replayed_id_seq", "falling_id_seq", "unused_id_seq"} {
 		f.admin(fmt.Sprintf("DO $$BEGIN RAISE 'it gave %%', nextval('%s'); EXCEPTION WHEN sequence_generator_limit_exceeded THEN END$$", sequence))
-		if drawn, err := f.side.Draw(t.Context(), sequence, 1, nil); !errors.Is(err, side.ErrUnavailable) {
+		if drawn, err := f.side.Draw(t.Context(), sequence, 1, nil); err != nil || drawn.Spare != nil || drawn.FinishedBy != f.config.Migration {
 			t.Errorf("%s gave %v, %v", sequence, drawn.Spare, err)
 		}
 	}
@@ -118,30 +121,27 @@ func TestTableThatStaysSharesWhatItsFunctionsAndDomainsDraw(t *testing.T) {
 	}
 }
 
-func TestNumbersThatACrashSkipsDoNotCountAsDrawn(t *testing.T) {
+func TestEveryCallOfNextvalCountsAsDrawn(t *testing.T) {
 	t.Parallel()
-	f := prepared(t, ownDatabase(t), `CREATE TABLE orders (id serial PRIMARY KEY); INSERT INTO orders DEFAULT VALUES`)
-	want := func(last, drawn int64) {
-		f.Helper()
-		counters, err := f.open().LastNumbers(t.Context())
+	f := prepared(t, sharedDatabase(t), `CREATE TABLE orders (id serial PRIMARY KEY)`)
+	for n := range int64(40) { // which passes the call after which the server has none logged ahead
+		f.exec("SELECT nextval('orders_id_seq')")
+		counters, err := f.side.LastNumbers(t.Context())
 		f.ok(err)
-		f.require(counters[0].Last == last && *counters[0].Drawn == drawn, "it is at %d, and has been drawn to %d", counters[0].Last, *counters[0].Drawn)
+		f.require(*counters[0].Drawn == n+1, "after %d calls it has been drawn to %d", n+1, *counters[0].Drawn)
 	}
-	want(1, 1)
-	f.server.Kill()
-	f.ok(f.server.Start(f.ctx))
-	want(33, 1)
-	f.session(pgtest.App).do("SELECT nextval('orders_id_seq')")
-	want(34, 34)
 }
 
-func TestSequenceThatAnOpenTransactionHoldsIsClosedAtOnce(t *testing.T) {
+func TestSequenceIsClosedOnlyUnderItsLock(t *testing.T) {
 	t.Parallel()
-	f := prepared(t, sharedDatabase(t), "CREATE TABLE held (id serial PRIMARY KEY); CREATE TABLE later (id serial PRIMARY KEY)")
+	f := prepared(t, sharedDatabase(t), "CREATE TABLE held (id serial PRIMARY KEY)")
 	f.cutOver()
-	f.session(pgtest.App).do("BEGIN; SELECT nextval('held_id_seq'), nextval('held_id_seq')")
-	f.ok(f.side.CloseSequences(t.Context(), []side.Counter{{Sequence: "held_id_seq"}, {Sequence: "later_id_seq"}}))
-	f.want("SELECT count(*) FROM pg_sequences WHERE last_value = max_value", "2")
+	holder := f.session(pgtest.App).do("BEGIN; SELECT nextval('held_id_seq')")
+	_, err := f.side.CloseSequence(t.Context(), side.Counter{Sequence: "held_id_seq"})
+	f.require(err != nil, "the sequence was closed while a transaction could draw from it")
+	holder.do("SELECT nextval('held_id_seq'); COMMIT")
+	closed, err := f.side.CloseSequence(t.Context(), side.Counter{Sequence: "held_id_seq"})
+	f.require(err == nil && closed.Last == 2, "it was closed at %d: %v", closed.Last, err)
 	f.admin("SELECT _tidemark.reopen_sequences(id) FROM _tidemark.migration")
-	f.want("SELECT (nextval('held_id_seq'), nextval('later_id_seq'))", "(3,1)")
+	f.want("SELECT nextval('held_id_seq')", "3")
 }

@@ -59,6 +59,9 @@ type FinishReport struct {
 	Removed []string `json:"removed,omitempty"`
 	// Claimed lists the tables whose writers must go on making claims.
 	Claimed []string `json:"claimed,omitempty"`
+	// ClosedSequences are left to their counters. OpenSequences stay the source's.
+	ClosedSequences []string `json:"closed_sequences,omitempty"`
+	OpenSequences   []string `json:"open_sequences,omitempty"`
 	// Unchecked says which checks could not be made.
 	Unchecked []string `json:"unchecked,omitempty"`
 	// SourceLeft says that the source could not be cleaned up.

@@ -1,8 +1,8 @@
 // Package numbers gives out the source's sequences' numbers while the target is live.
 //
-// Until finish, only numbers are given that have first been drawn from the sequence itself. So the source is always past them, and no switch
+// Until finish has handed a sequence over, only numbers are given that have first been drawn from the sequence itself. So the source is always past them, and no switch
 // has anything to do in its pause, even one that cannot read the target. A Dispenser draws well ahead, to outlast an outage of the source.
-// It keeps those numbers in memory, where no restore of the target brings them back. The counter notes the furthest, and from finish on counts by itself.
+// It keeps those numbers in memory, where no restore of the target brings them back. The counter notes the furthest, and from then on counts by itself.
 // A restore takes the counter back, so a Witness hears of every number before it is given.
 //
 // Every change to a counter is a compare-and-set, so any number of processes may use it.
@@ -34,7 +34,9 @@ var ErrExhausted = errors.New("the sequence has no numbers left")
 type Keeper struct {
 	Migration string
 	Epoch     uint64
-	// Source is nil where the migration has finished.
+	// Waves is set where the sequences' tables are the target's for good. It has the migrations that may have handed them over, oldest first.
+	Waves []string
+	// Source is nil where there is none to be had.
 	Source side.Drawer
 	Target side.CounterStore
 	// Witness is needed to give numbers, and to hand over.
@@ -103,7 +105,7 @@ func (k Keeper) binding(c side.Counter) bool {
 
 // own reports whether a counter needs the source no more.
 func (k Keeper) own(c side.Counter) bool {
-	return c.FinishedBy != "" && (k.Source == nil || c.FinishedBy == k.Migration)
+	return c.FinishedBy != "" && (k.Source == nil || k.Waves != nil || c.FinishedBy == k.Migration)
 }
 
 // join returns a counter with what the source has said of its sequence, and those of the source's spare numbers that may be given.
@@ -156,8 +158,6 @@ func (k Keeper) take(ctx context.Context, sequence string, o order) ([]side.Run,
 			n := int64(min(uint64(count), max(1, Left(was)/ShareOfRest)))
 			runs, now.Last = []side.Run{{First: was.Last + was.Step, Count: n}}, was.Last+n*was.Step
 			swapped, err = k.swap(ctx, was, now)
-		case k.Source == nil:
-			err = side.ErrNoSequence
 		default:
 			runs, now, err = k.reserve(ctx, was, min(count, drawsAtOnce))
 			swapped = runs != nil
@@ -177,14 +177,22 @@ func (k Keeper) take(ctx context.Context, sequence string, o order) ([]side.Run,
 	}
 }
 
-// reserve draws from the source, and returns those numbers once the counter has noted them. It returns none if the counter is past them.
+// reserve draws from the source, and returns those numbers once the counter has noted them.
+// It returns none if the counter is past them, or if the sequence turns out to have been handed over.
 func (k Keeper) reserve(ctx context.Context, c side.Counter, count int64) ([]side.Run, side.Counter, error) {
+	if handed, err := k.regain(ctx, c.Sequence); handed || err != nil {
+		return nil, c, err
+	} else if k.Source == nil {
+		return nil, c, side.ErrNoSequence
+	}
 	var after *int64
 	if k.binding(c) {
 		after = new(c.Last)
 	}
 	drawn, err := k.Source.Draw(ctx, c.Sequence, count, after)
-	if err == nil && len(drawn.Spare) == 0 {
+	if err == nil && drawn.FinishedBy != "" {
+		return nil, c, k.adopt(ctx, drawn)
+	} else if err == nil && len(drawn.Spare) == 0 {
 		err = ErrExhausted
 	}
 	for err == nil {

@@ -26,6 +26,8 @@ type sides struct {
 	draws int
 	// closed has the sequence give no more.
 	closed bool
+	// held keeps it from being closed.
+	held bool
 	// heard is what the witness keeps.
 	heard       Mark
 	witnessDown bool
@@ -39,7 +41,9 @@ func (s *sides) LastNumbers(context.Context) ([]side.Counter, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	sequence := s.sequence
-	if !s.closed {
+	if s.closed {
+		sequence.FinishedBy = "m"
+	} else {
 		sequence.Drawn = new(sequence.Last)
 	}
 	return []side.Counter{sequence}, nil
@@ -48,10 +52,14 @@ func (s *sides) LastNumbers(context.Context) ([]side.Counter, error) {
 func (s *sides) Draw(_ context.Context, name string, count int64, after *int64) (side.Counter, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.sourceDown || s.closed {
+	if s.sourceDown {
 		return side.Counter{}, errDown
 	} else if name != s.sequence.Sequence {
 		return side.Counter{}, side.ErrNoSequence
+	} else if s.closed {
+		closed := s.sequence
+		closed.FinishedBy = "m"
+		return closed, nil
 	}
 	if s.draws++; after != nil && !s.deaf && ahead(s.sequence, *after) {
 		s.sequence.Last = *after
@@ -65,11 +73,23 @@ func (s *sides) Draw(_ context.Context, name string, count int64, after *int64) 
 	return drawn, nil
 }
 
-func (s *sides) CloseSequences(_ context.Context, sequences []side.Counter) error {
+func (s *sides) CloseSequence(_ context.Context, given side.Counter) (side.Counter, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.closed = len(sequences) > 0
-	return nil
+	if s.held {
+		return given, errDown
+	} else if !s.closed && ahead(s.sequence, given.Last) {
+		s.sequence.Last = given.Last
+	}
+	s.closed = true
+	return s.sequence, nil
+}
+
+// finish hands over a sequence that has stood still since the cutover.
+func (s *sides) finish(t *testing.T) {
+	t.Helper()
+	must(t, s.keeper(1).Set(t.Context()))
+	must(t, s.keeper(1).HandOver(t.Context()))
 }
 
 func (s *sides) witness(_ context.Context, mark Mark) (Mark, error) {
@@ -78,9 +98,8 @@ func (s *sides) witness(_ context.Context, mark Mark) (Mark, error) {
 	before := s.heard
 	if s.witnessDown {
 		return Mark{}, errDown
-	} else if !before.Covers(mark) {
-		s.heard = mark
 	}
+	s.heard = before.With(mark)
 	return before, nil
 }
 
@@ -233,7 +252,7 @@ func TestARestoreOfTheTargetGivesNoNumberAgain(t *testing.T) {
 
 func TestARestoreAfterFinishGivesNoNumberAgain(t *testing.T) {
 	for _, s := range []*sides{newSides(0, 1, math.MaxInt64), newSides(0, -3, math.MinInt64)} {
-		must(t, s.keeper(1).HandOver(t.Context()))
+		s.finish(t)
 		backup, running := s.stored, dispenser(t, s.alone(0))
 		given, err := running.Next(t.Context(), "s", 1)
 		must(t, err)
@@ -263,7 +282,7 @@ func TestFinishWithoutTheSourceTakesARestoredCounterPastWhatWasGiven(t *testing.
 
 func TestOnlySpareNumbersAreGivenWhileTheWitnessIsDown(t *testing.T) {
 	s := newSides(0, 1, math.MaxInt64)
-	must(t, s.keeper(1).HandOver(t.Context()))
+	s.finish(t)
 	d := dispenser(t, s.alone(0))
 	_, err := d.Next(t.Context(), "s", 1)
 	must(t, err)
@@ -288,7 +307,11 @@ func TestFinishLeavesOpenASequenceThatOnlyTheSourceDrawsFrom(t *testing.T) {
 			next(t, s.keeper(1), 1)
 			s.stored = backup
 		}, false},
-		"the source, after a finish without it": {func(s *sides) { must(t, s.alone(1).HandOver(t.Context())); s.sequence.Last++ }, false},
+		"the source, after a finish without it": {func(s *sides) {
+			must(t, s.alone(1).HandOver(t.Context()))
+			s.sequence.Last++
+			must(t, s.keeper(1).CloseAgain(t.Context()))
+		}, false},
 	} {
 		s := newSides(7, 1, math.MaxInt64)
 		must(t, s.keeper(1).Set(t.Context()))
@@ -307,8 +330,8 @@ func TestASharedSequenceStaysWithTheSource(t *testing.T) {
 	s.sequence.SharedWith = "archive"
 	must(t, s.keeper(1).Set(t.Context()))
 	for draws := range 2 {
-		if needed, err := s.keeper(1).Needed(t.Context()); err != nil || len(needed) != draws {
-			t.Errorf("after %d draws, the application needs %v: %v", draws, needed, err)
+		if fates, err := s.keeper(1).Fates(t.Context()); err != nil || fates[0].Goes || fates[0].Needed != (draws > 0) {
+			t.Errorf("after %d draws, its fate is %+v: %v", draws, fates, err)
 		}
 		next(t, s.keeper(1), 1)
 	}
@@ -359,7 +382,7 @@ func TestASequenceEnds(t *testing.T) {
 	for _, finished := range []bool{false, true} {
 		s := newSides(math.MaxInt64-7, 2, math.MaxInt64)
 		if finished {
-			must(t, s.keeper(1).HandOver(t.Context()))
+			s.finish(t)
 		}
 		if drawn := next(t, s.keeper(1), 3); drawn[2] != math.MaxInt64-1 {
 			t.Errorf("got %v", drawn)
@@ -374,7 +397,7 @@ func TestAnOutageOfTheWitnessUsesUpNoNumbers(t *testing.T) {
 	for _, finished := range []bool{false, true} {
 		s := newSides(0, 1, math.MaxInt32)
 		if finished {
-			must(t, s.keeper(1).HandOver(t.Context()))
+			s.finish(t)
 		}
 		d := dispenser(t, s.keeper(1))
 		s.witnessDown = true
@@ -392,7 +415,7 @@ func TestAnOutageOfTheWitnessUsesUpNoNumbers(t *testing.T) {
 
 func TestNumbersThatWaitedForTheWitnessAreDroppedIfARestoreGaveThemToAnother(t *testing.T) {
 	s := newSides(0, 1, math.MaxInt32)
-	must(t, s.keeper(1).HandOver(t.Context()))
+	s.finish(t)
 	d, backup := dispenser(t, s.alone(0)), s.stored
 	s.witnessDown = true
 	if drawn, err := d.Next(t.Context(), "s", 1); !errors.Is(err, errDown) {

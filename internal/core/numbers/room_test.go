@@ -9,7 +9,7 @@ func TestSpareNumbersLeaveRoomInTheColumn(t *testing.T) {
 	for _, finished := range []bool{false, true} {
 		s := newSides(30_000, 1, math.MaxInt64)
 		if s.sequence.Fit = new(int64(math.MaxInt16)); finished {
-			must(t, s.keeper(1).HandOver(t.Context()))
+			s.finish(t)
 		}
 		for range 20 {
 			d := dispenser(t, s.keeper(1))

@@ -1,6 +1,7 @@
 package numbers
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -15,9 +16,18 @@ type Mark struct {
 	// Step is 0 if none have.
 	Step int64 `json:"step"`
 	Last int64 `json:"last"`
+	// Handed is set once the migration's finish has left the sequence to its counter.
+	Handed *Terms `json:"handed,omitempty"`
 }
 
-// Witness keeps marks apart from both sides. It stores a mark unless an earlier one covers it, and returns the one that it had before.
+// Terms has the rest of what it takes to make a counter again.
+type Terms struct {
+	End    int64  `json:"end"`
+	Cycles bool   `json:"cycles,omitempty"`
+	Fit    *int64 `json:"fit,omitempty"`
+}
+
+// Witness keeps marks apart from both sides. It stores what its mark becomes With a new one, and returns the one that it had before.
 type Witness func(context.Context, Mark) (Mark, error)
 
 // Covers reports whether m reaches as far as another mark of its sequence. The sequence may have been restarted before a later cutover.
@@ -25,8 +35,37 @@ func (m Mark) Covers(other Mark) bool {
 	return m.Step != 0 && m.Step > 0 == (other.Step > 0) && m.Epoch >= other.Epoch && !ahead(side.Counter{Step: m.Step, Last: m.Last}, other.Last)
 }
 
+// With returns a mark that reaches as far as both. It is m itself if the other has no news, as one with no Step never has.
+func (m Mark) With(other Mark) Mark {
+	handed := cmp.Or(m.Handed, other.Handed)
+	if other.Step != 0 && !m.Covers(other) {
+		other.Epoch = max(other.Epoch, m.Epoch)
+		m = other
+	}
+	m.Handed = handed
+	return m
+}
+
 func markOf(c side.Counter, last int64) Mark {
-	return Mark{Migration: c.Migration, Sequence: c.Sequence, Epoch: c.Epoch, Step: c.Step, Last: last}
+	m := Mark{Migration: c.Migration, Sequence: c.Sequence, Epoch: c.Epoch, Step: c.Step, Last: last}
+	if c.FinishedBy == c.Migration {
+		m.Handed = &Terms{c.End, c.Cycles, c.Fit}
+	}
+	return m
+}
+
+// counter is the reverse of markOf, for a mark that is Handed.
+func (m Mark) counter() side.Counter {
+	return side.Counter{Sequence: m.Sequence, Last: m.Last, Step: m.Step, End: m.Handed.End, Cycles: m.Handed.Cycles, Fit: m.Handed.Fit, Epoch: m.Epoch, FinishedBy: m.Migration}
+}
+
+// recall returns the witness's mark, and tells it nothing.
+func (k Keeper) recall(ctx context.Context, migration, sequence string) (Mark, error) {
+	heard, err := k.Witness(ctx, Mark{Migration: migration, Sequence: sequence})
+	if err != nil {
+		return heard, fmt.Errorf("ask the control nodes about the numbers: %w", err)
+	}
+	return heard, nil
 }
 
 // unheardOf tells the witness of a counter, and returns those of its latest runs that nobody can have been given.
@@ -60,15 +99,4 @@ func (k Keeper) pass(ctx context.Context, m Mark) error {
 			return err
 		}
 	}
-}
-
-// catchUp takes the counters past all that the witness has heard of.
-func (k Keeper) catchUp(ctx context.Context) error {
-	counters, err := k.Target.Counters(ctx)
-	for _, c := range counters {
-		if err == nil && k.current(c) && !c.Cycles {
-			_, err = k.unheardOf(ctx, nil, c)
-		}
-	}
-	return err
 }

@@ -52,6 +52,47 @@ func (p *Plan) PastAfter(last *State) []Past {
 	return slices.Concat(p.Past[max(len(p.Past)+1-maxPast, 0):], []Past{own})
 }
 
+// Origin returns the migration that moved a table of an earlier wave, if that is known, and whether it is closed on p's source.
+func (p *Plan) Origin(table string) (migration string, closed bool) {
+	for _, o := range p.Settled {
+		if o.isMoved() && slices.Contains(record.Names(o.Table.Family()), table) {
+			return o.Migration, slices.Contains(o.Closed, table)
+		}
+	}
+	return "", false
+}
+
+// WavesFrom lists the finished migrations from one on, or all if that is not among them, and then p's own.
+func (p *Plan) WavesFrom(first string) (ids []string) {
+	for _, wave := range p.Past {
+		if wave.Migration == first {
+			ids = nil
+		}
+		if wave.Live == side.Target {
+			ids = append(ids, wave.Migration)
+		}
+	}
+	return append(ids, p.Migration)
+}
+
+// LeftBy returns the collections of the tables that left a finished migration, and that the source still serves.
+func (p *Plan) LeftBy(wave Past) (collections []string) {
+	if wave.Live != side.Target {
+		return nil
+	}
+	for _, t := range p.tablesWhere(func(o Owned) bool { return o.Owner == side.Source && slices.Contains(wave.Excluded, o.Name) }) {
+		collections = append(collections, t.Collection)
+	}
+	if collections == nil {
+		return nil
+	}
+	served := p.OwnedBy(side.Target)
+	for _, t := range p.ConfigOf(wave, side.Target).Tables {
+		served = append(served, t.Collection)
+	}
+	return slices.DeleteFunc(collections, func(name string) bool { return slices.Contains(served, name) })
+}
+
 // ClosedAfter names the tables that are closed on the source for good, once p's migration has ended with a side live.
 func (p *Plan) ClosedAfter(live side.Role) []string {
 	if live != side.Target {

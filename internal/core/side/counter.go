@@ -21,7 +21,9 @@ type Counter struct {
 	Fit *int64
 	// SharedWith names a table that stays on the source and may draw from the sequence too, if there is one.
 	SharedWith string
-	// Drawn, if set, is a number that the sequence has reached by being drawn from. Last may be further, as after a crash. It is never stored.
+	// Beside names any table that stays there, other than a schema tool's. Grant is a statement without which the sequence cannot be closed. Neither is stored.
+	Beside, Grant string
+	// Drawn is where an open sequence itself stands. Last may be further, by numbers that replay has brought. It is never stored.
 	Drawn *int64
 	// Spare is what a Draw has taken. It is never stored, or a restore would bring it back.
 	Spare []Run
@@ -29,7 +31,7 @@ type Counter struct {
 	Given     int64
 	Migration string
 	Epoch     uint64
-	// FinishedBy, if set, is the latest migration whose finish has left the sequence to this counter.
+	// FinishedBy, if set, is the latest migration whose finish has left the sequence to this counter. From a Drawer, it says that the sequence is closed.
 	FinishedBy string
 	// Revision is 0 for a counter that is not stored.
 	Revision int64
@@ -40,10 +42,11 @@ type Drawer interface {
 	// LastNumbers returns a counter for each sequence that the migration's tables may use, at the furthest number that is known to be taken.
 	LastNumbers(ctx context.Context) ([]Counter, error)
 	// Draw takes up to count of a sequence's numbers for good, and returns them as Spare. It takes fewer towards the end, and
-	// none once that is reached. A side that stands by first passes after, if that is set, and the numbers that replay has brought.
+	// none once that is reached or the sequence is closed. A side that stands by first passes after, if that is set, and the numbers that replay has brought.
 	Draw(ctx context.Context, sequence string, count int64, after *int64) (Counter, error)
-	// CloseSequences has some sequences give no more numbers to anyone. LastNumbers goes on saying how far they had come, which is no less than it has said.
-	CloseSequences(ctx context.Context, sequences []Counter) error
+	// CloseSequence has one give no more numbers to anyone, and returns how far it had come, which is no less than the given counter says.
+	// It fails and changes nothing while a transaction holds the sequence.
+	CloseSequence(ctx context.Context, sequence Counter) (Counter, error)
 }
 
 // CounterStore is the part of a Schemaless that keeps counters, under any fence and after finish.

@@ -67,6 +67,13 @@ func remarks(report api.FinishReport) (text string) {
 	if len(report.Claimed) > 0 {
 		text += fmt.Sprintf("\nThe tables %q keep their claims and receipts. Whoever gives one of their rows a unique value must go on claiming it, as the gateway does.", report.Claimed)
 	}
+	if len(report.ClosedSequences) > 0 {
+		text += fmt.Sprintf("\nFinishing closes the sequences %q on the source, and the gateways go on from counters on the target.", report.ClosedSequences)
+	}
+	if len(report.OpenSequences) > 0 {
+		text += fmt.Sprintf("\nThe sequences %q stay open, since the source may need them, and a gateway needs the source to give their numbers. "+
+			"Before you retire the source, draw once through a gateway from each that the application uses, and run finish again.", report.OpenSequences)
+	}
 	if len(report.ReaderGrants) > 0 {
 		text += "\nThe source's readers keep only their own grants on its closed tables. To let them go on reading those stale rows, run this once the migration has finished:\n  " +
 			strings.Join(report.ReaderGrants, ";\n  ") + ";"

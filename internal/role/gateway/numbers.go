@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 
@@ -49,7 +50,7 @@ func (g *gateway) serveNumbers(w http.ResponseWriter, r *http.Request) *wire.Err
 	defer cancel()
 	drawn, err := v.draw(ctx, request)
 	switch {
-	case errors.Is(err, side.ErrNoSequence) && v.stage != plan.Ending:
+	case errors.Is(err, side.ErrNoSequence):
 		return wire.Errorf(wire.CodeInvalid, "the migration has no sequence %.128q that Tidemark's user may read and draw from", request.Sequence)
 	case errors.Is(err, numbers.ErrExhausted):
 		return wire.Errorf(wire.CodeOverflow, "the sequence %.128q has fewer than %d numbers left", request.Sequence, request.Count)
@@ -61,38 +62,52 @@ func (g *gateway) serveNumbers(w http.ResponseWriter, r *http.Request) *wire.Err
 }
 
 func (v *view) draw(ctx context.Context, request numbersRequest) ([]int64, error) {
-	target := v.moved[v.tables[request.Table]]
-	moved := target != nil
-	if !moved {
+	key := dispenserKey{target: v.moved[v.tables[request.Table]]}
+	if key.target != nil {
+		key.moved = true
+		key.wave, key.closed = v.plan.Origin(request.Table)
+	} else {
 		if live := v.live.Load(); live.role == side.Source {
 			if drawn, err := live.drawLive(ctx, request); !errors.Is(err, errStandsBy) || !v.hasBothSides() {
 				return drawn, err
 			}
 		}
-		target = v.sides[side.Target]
+		key.target = v.sides[side.Target]
 	}
-	return v.dispenser(ctx, target, moved).Next(ctx, request.Sequence, request.Count)
+	return v.dispenser(ctx, key).Next(ctx, request.Sequence, request.Count)
 }
 
 // dispenserKey sets apart the blocks that a view holds.
 type dispenserKey struct {
 	target *backend
-	moved  bool
 	epoch  uint64
+	// moved says that an earlier wave has finished with the table, and closed that it did so on the plan's own source.
+	moved, closed bool
+	wave          string
 }
 
 // dispenser returns the one for the latest cutover that the gateway has heard of.
-func (v *view) dispenser(ctx context.Context, target *backend, moved bool) *numbers.Dispenser {
-	g, key := target.gateway, dispenserKey{target: target, moved: moved}
-	keeper := numbers.Keeper{Target: counters{target}, Witness: func(ctx context.Context, mark numbers.Mark) (numbers.Mark, error) {
-		return api.NoteNumbers.Do(ctx, g.Control, mark)
-	}}
+func (v *view) dispenser(ctx context.Context, key dispenserKey) *numbers.Dispenser {
+	target, moved, g := key.target, key.moved, key.target.gateway
 	if !moved {
 		key.epoch = g.routes.await(ctx, func(routeState) bool { return true }).Attempt
-		keeper.Migration, keeper.Epoch = v.plan.Migration, key.epoch
-		if v.hasBothSides() {
-			keeper.Source = drawer{v.sides[side.Source]}
-		}
+	}
+	if found, ok := v.dispensers.Load(key); ok {
+		return found.(*numbers.Dispenser)
+	}
+	keeper := numbers.Keeper{Migration: v.plan.Migration, Epoch: key.epoch, Target: counters{target}, Witness: func(ctx context.Context, mark numbers.Mark) (numbers.Mark, error) {
+		return api.NoteNumbers.Do(ctx, g.Control, mark)
+	}}
+	source := v.plan.Config(side.Source)
+	if moved {
+		keeper.Waves, source.Migration = v.plan.WavesFrom(key.wave), ""
+	} else if v.stage == plan.Ended {
+		keeper.Waves, source.Migration = []string{v.plan.Migration}, ""
+	}
+	if !moved && v.hasBothSides() {
+		keeper.Source = drawer{v.sides[side.Source].withSide}
+	} else if !moved || key.closed {
+		keeper.Source = drawer{g.visit(source)}
 	}
 	// A refill ends with the rollback, after which the source's users need the sequence.
 	background := func(refill func(context.Context)) {
@@ -110,7 +125,7 @@ func (v *view) dispenser(ctx context.Context, target *backend, moved bool) *numb
 // drawLive takes numbers straight from a source. They count only if it does not stand by once they are drawn, since finish may else have read the sequence before.
 func (b *backend) drawLive(ctx context.Context, request numbersRequest) (drawn []int64, _ error) {
 	for int64(len(drawn)) < request.Count {
-		c, err := drawer{b}.Draw(ctx, request.Sequence, request.Count-int64(len(drawn)), nil)
+		c, err := drawer{b.withSide}.Draw(ctx, request.Sequence, request.Count-int64(len(drawn)), nil)
 		if err != nil {
 			return nil, err
 		} else if len(c.Spare) == 0 {
@@ -144,18 +159,46 @@ func using[T any](ctx context.Context, b *backend, call func(side.Side) (T, erro
 	return call(s)
 }
 
-// drawer is a source's backend as a side.Drawer.
-type drawer struct{ *backend }
-
-func (d drawer) LastNumbers(ctx context.Context) ([]side.Counter, error) {
-	return using(ctx, d.backend, func(s side.Side) ([]side.Counter, error) { return s.As.Noter.LastNumbers(ctx) })
+// withSide is using, for a call with no result.
+func (b *backend) withSide(ctx context.Context, call func(side.Side) error) error {
+	_, err := using(ctx, b, func(s side.Side) (struct{}, error) { return struct{}{}, call(s) })
+	return err
 }
 
-func (d drawer) Draw(ctx context.Context, sequence string, count int64, after *int64) (side.Counter, error) {
-	return using(ctx, d.backend, func(s side.Side) (side.Counter, error) { return s.As.Noter.Draw(ctx, sequence, count, after) })
+// visit is withSide for a source that serves no table. It is opened for each call, since it may be gone for good.
+func (g *gateway) visit(config side.Config) func(context.Context, func(side.Side) error) error {
+	config.ServeOnly = true
+	return func(ctx context.Context, call func(side.Side) error) error {
+		s, err := g.Open(ctx, g.witnesses.Consulting(g.locate(config), g.trade))
+		if err != nil {
+			return fmt.Errorf("the sequence has no counter of its own, and the source does not open: %w", err)
+		}
+		defer s.Close()
+		if s.As.Noter == nil {
+			return side.ErrNoSequence
+		}
+		return call(s)
+	}
 }
 
-func (drawer) CloseSequences(context.Context, []side.Counter) error { return errors.ErrUnsupported }
+// drawer is a source as a side.Drawer, of which a gateway needs only Draw.
+type drawer struct {
+	with func(context.Context, func(side.Side) error) error
+}
+
+func (d drawer) Draw(ctx context.Context, sequence string, count int64, after *int64) (c side.Counter, _ error) {
+	err := d.with(ctx, func(s side.Side) (err error) {
+		c, err = s.As.Noter.Draw(ctx, sequence, count, after)
+		return err
+	})
+	return c, err
+}
+
+func (drawer) LastNumbers(context.Context) ([]side.Counter, error) { return nil, errors.ErrUnsupported }
+
+func (drawer) CloseSequence(context.Context, side.Counter) (side.Counter, error) {
+	return side.Counter{}, errors.ErrUnsupported
+}
 
 // counters is a target's backend as a side.CounterStore.
 type counters struct{ *backend }

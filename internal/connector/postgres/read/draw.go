@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -31,15 +30,20 @@ const plannedTables = `
 	JOIN pg_catalog.pg_namespace n ON nspname = schema::name JOIN pg_catalog.pg_class c ON (relname, relnamespace) = (t.name::name, n.oid)`
 
 // usableSequences takes the migration's tables, a sequence's name, which is empty for all, the schema tools' tables, the migration, and whether to look for sharers.
-// It leaves out those that only other tables use, or that another migration has closed. A table that an earlier migration has moved shares none.
+// It leaves out those that only other tables use, or that another migration has closed, unless one is asked for outside any migration.
+// A table that an earlier migration has moved shares none, and those that were left open for it are among the usable.
 // A table that stays shares one that its defaults or triggers name, also through domains and functions.
 // Any table that stays may draw by a plain nextval from a sequence that no migrated table is tied to, or that cannot be closed.
 const usableSequences = `
 	WITH RECURSIVE planned AS MATERIALIZED (` + plannedTables + `
+	), moved (oid) AS MATERIALIZED (` + state.MovedTables + `
 	), staying AS MATERIALIZED (
 		SELECT t.oid, relname, regexp_replace(t.oid::regclass::text, '^public[.]', '') AS name FROM pg_catalog.pg_class t JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
 		WHERE relkind IN ('r', 'p') AND nspname !~ '^(pg_|_tidemark|information_schema$)' AND t.oid NOT IN (TABLE planned)
-		  AND coalesce(pg_partition_root(t.oid), t.oid) NOT IN (TABLE planned) AND t.oid NOT IN (` + state.MovedTables + `)
+		  AND coalesce(pg_partition_root(t.oid), t.oid) NOT IN (TABLE planned) AND t.oid NOT IN (TABLE moved)
+	), beside (name) AS MATERIALIZED (
+		SELECT min(name) FROM staying t WHERE lower(t.relname) <> ALL ($4::text[])
+		AND NOT EXISTS (SELECT FROM pg_catalog.pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, t.oid, 'e'))
 	), called (name, routine) AS (
 		SELECT min(name), routine FROM staying t, LATERAL (
 			SELECT tgfoid FROM pg_catalog.pg_trigger WHERE tgrelid = t.oid AND NOT tgisinternal
@@ -52,12 +56,13 @@ const usableSequences = `
 	), triggered AS MATERIALIZED (
 		SELECT name, ` + routineWords + ` AS words FROM called JOIN pg_catalog.pg_proc p ON p.oid = routine
 	)
-	SELECT seqrelid, seqrelid::regclass::text, own.name, seqincrement, last, seqcycle, closed[2]::int8, closable, CASE WHEN NOT $6 THEN '' ELSE coalesce(
+	SELECT seqrelid, seqrelid::regclass::text, own.name, seqincrement, last, seqcycle, coalesce(closed[1], ''), closed[2]::int8, earlier,
+		CASE WHEN closable THEN '' WHEN pg_has_role(relowner, 'USAGE') THEN format('GRANT UPDATE ON %s TO %I', seqrelid::regclass, current_user)
+		     ELSE format('GRANT %s TO %I', relowner::regrole, current_user) END,
+		CASE WHEN $6 THEN coalesce((TABLE beside), '') ELSE '' END, CASE WHEN NOT $6 THEN '' ELSE coalesce(
 		(SELECT min(name) FROM staying WHERE oid = ANY (users)),
 		(SELECT min(name) FROM triggered WHERE s.relname = ANY (words)),
-		CASE WHEN NOT (closable AND tied) THEN (
-			SELECT min(name) || ', for all that can be told' FROM staying t WHERE lower(t.relname) <> ALL ($4::text[])
-			AND NOT EXISTS (SELECT FROM pg_catalog.pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, t.oid, 'e'))) END, '') END
+		CASE WHEN NOT (closable AND (tied OR earlier)) THEN (TABLE beside) || ', for all that can be told' END, '') END
 	FROM pg_catalog.pg_sequence JOIN pg_catalog.pg_class s ON s.oid = seqrelid, LATERAL (
 		SELECT regexp_replace(seqrelid::regclass::text, '^public[.]', '') AS name, CASE WHEN seqincrement < 0 THEN seqmin ELSE seqmax END AS last,
 		       regexp_match(obj_description(seqrelid, 'pg_class'), '` + state.ClosedSequence + `') AS closed,
@@ -70,38 +75,32 @@ const usableSequences = `
 		             WHERE (domain.classid, domain.refclassid, domain.refobjid) = ('pg_type'::regclass, 'pg_class'::regclass, seqrelid)
 		             UNION ALL SELECT refobjid FROM pg_catalog.pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, seqrelid, 'i')) AS users
 		WHERE $3 IN ('', own.name) OFFSET 0) AS ties, LATERAL (
-		SELECT EXISTS (SELECT FROM unnest(owners || users) AS t WHERE t IN (TABLE planned)) AS tied) AS plan
+		SELECT EXISTS (SELECT FROM unnest(owners || users) AS t WHERE t IN (TABLE planned)) AS tied,
+		       NOT seqcycle AND EXISTS (SELECT FROM unnest(owners || users) AS t WHERE t IN (TABLE moved)) AS earlier) AS plan
 	WHERE $3 IN ('', own.name) AND relpersistence <> 't' AND NOT relnamespace::regnamespace::text ^@ '_tidemark' AND has_schema_privilege(relnamespace, 'USAGE')
-	  AND has_sequence_privilege(seqrelid, 'SELECT') AND has_sequence_privilege(seqrelid, 'USAGE, UPDATE') AND (tied OR owners = '{}')
-	  AND CASE WHEN closed[1] <> $5 THEN pg_sequence_last_value(seqrelid) IS DISTINCT FROM last ELSE true END`
+	  AND has_sequence_privilege(seqrelid, 'SELECT') AND has_sequence_privilege(seqrelid, 'USAGE, UPDATE') AND (tied OR earlier OR owners = '{}')
+	  AND CASE WHEN closed[1] <> $5 AND ($5 <> '' OR $3 = '') THEN pg_sequence_last_value(seqrelid) IS DISTINCT FROM last ELSE true END`
 
-// closeSequence takes a sequence's OID, whether to close it or only to note where it stands, the migration, and a number that counts as given.
+// closeSequence takes a sequence's OID, the migration, and a number that counts as given.
 // The sequence is left at its end, which stops a superuser too and outlasts any GRANT. Its comment keeps where it stood.
-// The ALTER keeps others from drawing, and empties their caches. It does not wait for an open transaction, such as a dump's, since the gateways
-// have no numbers meanwhile. Without it no rollback undoes the setval, so a comment must have been committed before.
+// The ALTER keeps others from drawing, empties their caches, and has the setval stand or fall with the transaction.
 const closeSequence = `DO $$
 	DECLARE
 		s pg_sequence := (SELECT p FROM pg_sequence p WHERE seqrelid = %d);
-		closing boolean := %t;
-		own text := nullif(regexp_replace(obj_description(s.seqrelid, 'pg_class'), '` + state.ClosedSequence + `', ''), '');
 		way numeric := sign(s.seqincrement::numeric);
+		own text;
 		last numeric;
 	BEGIN
-		IF closing THEN
-			BEGIN
-				SET LOCAL lock_timeout = '1ms';
-				EXECUTE format('ALTER SEQUENCE %%s CACHE %%s', s.seqrelid::regclass, s.seqcache);
-			EXCEPTION WHEN lock_not_available THEN
-			END;
-		END IF;
-		SET LOCAL lock_timeout = '200ms';
+		SET LOCAL lock_timeout = '300ms';
+		EXECUTE format('ALTER SEQUENCE %%s CACHE %%s', s.seqrelid::regclass, s.seqcache);
+		own := nullif(regexp_replace(obj_description(s.seqrelid, 'pg_class'), '` + state.ClosedSequence + `', ''), '');
 		EXECUTE format('SELECT last_value::numeric - CASE WHEN is_called THEN 0 ELSE $1 END FROM %%s', s.seqrelid::regclass) INTO last USING s.seqincrement;
 		IF own IS NOT DISTINCT FROM obj_description(s.seqrelid, 'pg_class') OR last <> (CASE WHEN way < 0 THEN s.seqmin ELSE s.seqmax END) THEN
-			PERFORM setval(s.seqrelid, CASE WHEN way < 0 THEN s.seqmin ELSE s.seqmax END) WHERE closing;
+			PERFORM setval(s.seqrelid, CASE WHEN way < 0 THEN s.seqmin ELSE s.seqmax END);
 			EXECUTE format('COMMENT ON SEQUENCE %%s IS %%L', s.seqrelid::regclass,
 				concat_ws(E'\n', own, format('Tidemark''s migration %s closed this at %%s.', way * greatest(way * last, way * %d))));
 		END IF;
-	END $$;`
+	END $$`
 
 // passGoal takes a sequence, a number to pass or null, and the step at which the fence must stand. Numbers that only a repair has brought wait for the operator's word.
 const passGoal = `
@@ -117,19 +116,14 @@ const drawRuns = `
 	FROM (SELECT place, nextval($1::oid) AS number FROM (SELECT generate_series(1, $2::int8)) AS places (place) OFFSET 0) AS drawn
 	GROUP BY number - place * $3::int8::numeric ORDER BY min(place)`
 
-// loggedAhead is how many numbers a sequence may skip in a crash or a promotion, after which its log_cnt is 0.
-const loggedAhead = 32
-
-// closedAtOnce share a commit.
-const closedAtOnce = 100
-
 type sequence struct {
 	side.Counter
 	oid uint32
 	sql string
-	// closedAt is the last number that it gave, if it is closed.
+	// closedAt is the last number that it gave, as its comment has it.
 	closedAt *int64
-	closable bool
+	// earlier says that it numbers a table which a finished migration has moved.
+	earlier bool
 }
 
 // sequences returns the usable one of a name, or all, as they stand.
@@ -137,7 +131,7 @@ func (s *Reader) sequences(ctx context.Context, name string, sharers bool) ([]se
 	schemas, tables := catalog.SplitNames(record.Names(record.Apart(s.Config.Tables)))
 	rows, _ := s.Pools.Control.Query(ctx, usableSequences, schemas, tables, name, spec.ToolTableNames(), s.Config.Migration, sharers)
 	found, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (q sequence, err error) {
-		err = row.Scan(&q.oid, &q.sql, &q.Sequence, &q.Step, &q.End, &q.Cycles, &q.closedAt, &q.closable, &q.SharedWith)
+		err = row.Scan(&q.oid, &q.sql, &q.Sequence, &q.Step, &q.End, &q.Cycles, &q.FinishedBy, &q.closedAt, &q.earlier, &q.Grant, &q.Beside, &q.SharedWith)
 		return q, err
 	})
 	if err != nil || len(found) == 0 {
@@ -145,7 +139,7 @@ func (s *Reader) sequences(ctx context.Context, name string, sharers bool) ([]se
 	}
 	var statements strings.Builder
 	for _, q := range found {
-		fmt.Fprintf(&statements, "SELECT last_value, is_called, log_cnt FROM %s;", q.sql)
+		fmt.Fprintf(&statements, "SELECT last_value, is_called FROM %s;", q.sql)
 	}
 	return found, s.Pools.Control.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
 		results, err := conn.Conn().PgConn().Exec(ctx, statements.String()).ReadAll()
@@ -155,16 +149,10 @@ func (s *Reader) sequences(ctx context.Context, name string, sharers bool) ([]se
 			if before := q.Last - q.Step; string(row[1]) == "f" && before < q.Last == (q.Step > 0) {
 				q.Last = before
 			}
-			if q.Last != q.End {
-				q.closedAt = nil
-			} else if q.closedAt != nil {
+			if q.Last == q.End && q.closedAt != nil {
 				q.Last = *q.closedAt
-				continue
-			}
-			if string(row[2]) != "0" {
-				q.Drawn = new(q.Last)
-			} else if before := q.Last - loggedAhead*q.Step; before < q.Last == (q.Step > 0) {
-				q.Drawn = &before
+			} else {
+				q.FinishedBy, q.Drawn = "", new(q.Last)
 			}
 		}
 		return err
@@ -195,29 +183,28 @@ func (s *Reader) LastNumbers(ctx context.Context) ([]side.Counter, error) {
 	return counters, nil
 }
 
-// CloseSequences implements side.Drawer. It leaves open one whose owner's rights it lacks, which no table of the source is left to use.
-func (s *Reader) CloseSequences(ctx context.Context, counters []side.Counter) error {
-	lasts := map[string]*int64{}
-	for _, c := range counters {
-		lasts[c.Sequence] = &c.Last
+// one returns the usable sequence of a name.
+func (s *Reader) one(ctx context.Context, name string, sharers bool) (sequence, error) {
+	found, err := s.sequences(ctx, name, sharers)
+	if err != nil || len(found) != 1 {
+		return sequence{}, cmp.Or(state.Translate(err), side.ErrNoSequence)
 	}
-	found, err := s.sequences(ctx, "", false)
-	found = slices.DeleteFunc(found, func(q sequence) bool { return q.closedAt != nil || !q.closable || lasts[q.Sequence] == nil })
-	for some := range slices.Chunk(found, closedAtOnce) {
-		for _, closing := range []bool{false, true} {
-			var statements strings.Builder
-			for _, q := range some {
-				fmt.Fprintf(&statements, closeSequence, q.oid, closing, s.Config.Migration, *lasts[q.Sequence])
-			}
-			if err == nil {
-				_, err = s.Pools.Control.Exec(ctx, statements.String())
-			}
+	return found[0], nil
+}
+
+// CloseSequence implements side.Drawer.
+func (s *Reader) CloseSequence(ctx context.Context, c side.Counter) (side.Counter, error) {
+	q, err := s.one(ctx, c.Sequence, false)
+	if err == nil && q.FinishedBy == "" {
+		if _, err = s.Pools.Control.Exec(ctx, fmt.Sprintf(closeSequence, q.oid, s.Config.Migration, c.Last)); err != nil {
+			return c, fmt.Errorf("close it, which an open transaction that has used it prevents: %w", state.Translate(err))
 		}
+		q, err = s.one(ctx, c.Sequence, false)
 	}
 	if err != nil {
-		return fmt.Errorf("close the sequences: %w", state.Translate(err))
+		return c, err
 	}
-	return nil
+	return s.fitted(ctx, q)
 }
 
 // Draw implements side.Drawer.
@@ -229,30 +216,24 @@ func (s *Reader) Draw(ctx context.Context, name string, count int64, after *int6
 			return side.Counter{}, state.Translate(err)
 		}
 	}
-	found, err := s.sequences(ctx, name, sharers)
-	if len(found) == 1 && err == nil && s.Config.Migration != "" {
+	q, err := s.one(ctx, name, sharers)
+	if err == nil && s.Config.Migration != "" {
 		var passed bool
-		if passed, err = s.AdvanceAll(ctx, passGoal, found[0].oid, after, int(side.Standby)); passed {
-			found, err = s.sequences(ctx, name, sharers)
+		if passed, err = s.AdvanceAll(ctx, passGoal, q.oid, after, int(side.Standby)); passed {
+			q, err = s.one(ctx, name, sharers)
 		}
 	}
-	if err != nil || len(found) != 1 {
-		return side.Counter{}, cmp.Or(state.Translate(err), side.ErrNoSequence)
+	if err == nil && (sharers || q.earlier) && count > 0 {
+		q.Counter, err = s.fitted(ctx, q)
 	}
-	q := found[0]
-	if q.closedAt != nil {
-		return side.Counter{}, fmt.Errorf("%w: the sequence is being left to its counter", side.ErrUnavailable)
+	if err != nil || q.FinishedBy != "" {
+		return q.Counter, err
 	}
 	if left := numbers.Left(q.Counter); !q.Cycles {
 		count = int64(min(uint64(count), left, max(1, left/numbers.ShareOfRest)))
 	}
 	if count == 0 {
 		return q.Counter, nil
-	}
-	if sharers {
-		if q.Counter, err = s.fitted(ctx, q); err != nil {
-			return side.Counter{}, err
-		}
 	}
 	batch := &pgx.Batch{}
 	batch.Queue("DISCARD SEQUENCES") // What this session has cached may be from before a rollback.

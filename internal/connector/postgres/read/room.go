@@ -11,7 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// mayFill takes the migration's tables and a sequence. It picks out those whose defaults and triggers are worth reading.
+// mayFill takes the migration's tables and a sequence. Among those and the tables that have moved, it picks out the ones whose defaults and triggers are worth reading.
 const mayFill = `
 	WITH naming AS (
 		SELECT p.oid FROM pg_catalog.pg_proc p, pg_catalog.pg_class s
@@ -20,7 +20,7 @@ const mayFill = `
 		SELECT classid, objid FROM pg_catalog.pg_depend WHERE (refclassid, refobjid) = ('pg_class'::regclass, $3::oid)
 		UNION ALL SELECT classid, objid FROM naming JOIN pg_catalog.pg_depend ON (refclassid, refobjid) = ('pg_proc'::regclass, naming.oid)
 	)
-	SELECT ARRAY(` + plannedTables + ` INTERSECT (
+	SELECT ARRAY((` + plannedTables + ` UNION SELECT oid FROM pg_catalog.pg_class WHERE NOT relispartition AND oid IN (` + state.MovedTables + `)) INTERSECT (
 		SELECT refobjid FROM pg_catalog.pg_depend WHERE (classid, objid, refclassid) = ('pg_class'::regclass, $3::oid, 'pg_class'::regclass)
 		UNION ALL SELECT adrelid FROM dependents JOIN pg_catalog.pg_attrdef d ON (classid, objid) = (d.tableoid, d.oid)
 		UNION ALL SELECT tgrelid FROM dependents JOIN pg_catalog.pg_trigger t ON (classid, objid) = (t.tableoid, t.oid)

@@ -26,22 +26,23 @@ const (
 
 // Finish implements api.Finish.
 func (l *Leader) Finish(ctx context.Context, request api.FinishRequest) (api.FinishReport, error) {
-	return l.finish(ctx, request, l.end)
+	return l.finish(ctx, request, false)
 }
 
 // TryFinish implements api.TryFinish.
 func (l *Leader) TryFinish(ctx context.Context, request api.FinishRequest) (api.FinishReport, error) {
-	return l.finish(ctx, request, func(_ context.Context, event migration.Event) error {
-		_, err := migration.Apply(l.term.Latest().State, event)
-		return err
-	})
+	return l.finish(ctx, request, true)
 }
 
-type ending func(context.Context, migration.Event) error
+// tryToEnd is end, but changes nothing.
+func (l *Leader) tryToEnd(_ context.Context, event migration.Event) error {
+	_, err := migration.Apply(l.term.Latest().State, event)
+	return err
+}
 
-func (l *Leader) finish(ctx context.Context, request api.FinishRequest, end ending) (report api.FinishReport, err error) {
+func (l *Leader) finish(ctx context.Context, request api.FinishRequest, try bool) (report api.FinishReport, err error) {
 	for range finishTries {
-		if report, err = l.tryToFinish(ctx, request, end); !errors.Is(err, migration.ErrOvertaken) {
+		if report, err = l.tryToFinish(ctx, request, try); !errors.Is(err, migration.ErrOvertaken) {
 			break
 		}
 	}
@@ -56,7 +57,11 @@ func (l *Leader) finish(ctx context.Context, request api.FinishRequest, end endi
 	return report, err
 }
 
-func (l *Leader) tryToFinish(ctx context.Context, request api.FinishRequest, end ending) (report api.FinishReport, err error) {
+func (l *Leader) tryToFinish(ctx context.Context, request api.FinishRequest, try bool) (report api.FinishReport, err error) {
+	end := l.end
+	if try {
+		end = l.tryToEnd
+	}
 	if err := l.Warden.InspectRecord(ctx); err != nil {
 		return report, err
 	}
@@ -72,6 +77,11 @@ func (l *Leader) tryToFinish(ctx context.Context, request api.FinishRequest, end
 		return report, err
 	} else if state.Over() {
 		err = end(ctx, migration.AsChecked{Generation: state.Generation, LastJob: state.LastJob, Event: finished})
+		if err == nil && state.Stage == plan.Ended && !state.SourceLeft {
+			if failure := l.finishSequences(ctx, state.State, try, &report); failure != nil {
+				report.ClosedSequences, report.Unchecked = nil, []string{"the sequences: " + failure.Error()}
+			}
+		}
 		return report, err
 	}
 	// A record that is behind has nothing to check against, and finish is its way on.
@@ -133,7 +143,7 @@ func (c *lastChecks) run(ctx context.Context, report *api.FinishReport) error {
 		return err
 	}
 	if unseen == nil {
-		err := c.within(ctx, func(ctx context.Context) error { return refuseSharedSequences(ctx, now) })
+		err := c.within(ctx, func(ctx context.Context) error { return c.nameSequences(ctx, now, report) })
 		if _, refused := errors.AsType[*api.Refusal](err); refused {
 			return err
 		} else if err != nil {

@@ -161,15 +161,19 @@ func (l *Leader) retire(ctx context.Context, state *plan.State) error {
 	}
 	retired := migration.Retired{Migration: state.Migration}
 	err = duty.OnBothSides(func(role side.Role) error {
-		if state.Live == side.Target && role == side.Source {
-			if err := l.handOverCounters(ctx, state, p); err != nil {
-				return err
-			}
+		var undone, err error
+		if role == side.Source && state.SourceLeft {
+			undone, err = l.handOverBriefly(ctx, state, p)
+		} else if role == side.Source {
+			_, err = l.handOver(ctx, state, p)
+		}
+		if err != nil {
+			return err
 		}
 		if role != state.Live && state.StandbyLeft() {
 			brief, cancel := context.WithTimeout(ctx, briefLook)
 			defer cancel()
-			retired.StandbyFailure = l.Warden.Discharge(brief, state, p, role)
+			retired.StandbyFailure = cmp.Or(l.Warden.Discharge(brief, state, p, role), undone)
 			return nil
 		}
 		return l.Warden.Discharge(ctx, state, p, role)
@@ -189,9 +193,13 @@ func (l *Leader) afterEnd(ctx context.Context, state *plan.State) error {
 	if err != nil || p.Migration != state.Migration {
 		return err
 	}
-	err = leftSidePace.Until(ctx, func() (bool, error) { return l.Warden.Discharge(ctx, state, p, state.Live.Other()) == nil, nil })
+	err = leftSidePace.Until(ctx, func() (bool, error) {
+		handing, cancel := context.WithTimeout(ctx, endTimeout)
+		defer cancel()
+		_, undone := l.handOver(handing, state, p)
+		return l.Warden.Discharge(ctx, state, p, state.Live.Other()) == nil && undone == nil, nil
+	})
 	if err == nil {
-		l.closeLeftSequences(ctx, state, p)
 		_, err = l.term.Apply(ctx, migration.Retired{Migration: state.Migration})
 	}
 	return err

@@ -16,11 +16,10 @@ func (r *Records) NoteNumbers(ctx context.Context, mark numbers.Mark) (numbers.M
 	for {
 		var heard numbers.Mark
 		item, err := r.store.Get(ctx, key)
-		if err = errors.Join(err, decode(key, item.Value, &heard)); err != nil || heard.Covers(mark) {
+		if err = errors.Join(err, decode(key, item.Value, &heard)); err != nil || heard.With(mark) == heard {
 			return heard, err
 		}
-		mark.Epoch = max(mark.Epoch, heard.Epoch)
-		value, err := encode(mark)
+		value, err := encode(heard.With(mark))
 		if err == nil {
 			_, err = r.store.Commit(ctx, kv.Txn{Unchanged: map[string]int64{key: item.Revision}, Put: map[string][]byte{key: value}})
 		}

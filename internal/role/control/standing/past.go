@@ -45,6 +45,7 @@ func (d *decision) sourceRelapsed() bool {
 
 // pastOfTarget closes again an aborted migration's target that goes back to when it was live, since the source serves those tables.
 // So it does one from before a finished migration's move of fields. It only moves the fence, so that check still names the restore.
+// Of a finished migration's target it closes the tables that have left.
 func (d *decision) pastOfTarget() {
 	if d.State.Stage != plan.Ended {
 		return
@@ -88,6 +89,9 @@ func (d *decision) outOf(wave plan.Past) bool {
 	older := !accepted && len(wave.FieldMoves) > 0 && d.missesMoves(wave.Migration, wave.FieldMoves)
 	if older && d.closeIn(wave, shards[0]) || shards[0].Fence.Step != side.Live {
 		d.do(Action{Act: KeepOut, Wave: wave.Migration})
+	}
+	if len(d.Plan.LeftBy(wave)) > 0 {
+		d.do(Action{Act: Yield, Wave: wave.Migration})
 	}
 	return !older && d.Unknown[side.Target] == nil
 }

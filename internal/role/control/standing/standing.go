@@ -107,6 +107,8 @@ const (
 	Keep Act = "keep"
 	// KeepOut makes the closed fence of a finished Wave hold on a target that has it back. A dump has the fence's record, and not the users' roles.
 	KeepOut Act = "keep out"
+	// Yield closes once more the collections of the tables that left a finished Wave.
+	Yield Act = "yield"
 	// CloseMoved closes the tables of earlier waves on the source.
 	CloseMoved Act = "close moved"
 	// FinishReclosing goes on with the closing of those that is on record, and ends it.

@@ -60,6 +60,8 @@ func (r *round) change(ctx context.Context, action standing.Action) error {
 	case standing.KeepOut:
 		r.term.Note(ctx, "keep users out of the restored target", r.keepOut(ctx, action.Wave))
 		return nil
+	case standing.Yield:
+		return r.on(ctx, role, action.Wave, func(s side.Side) error { return yieldAgain(ctx, s, r.now.Sides.Plan, r.past(action.Wave)) })
 	case standing.Keep:
 		return r.on(ctx, role, action.Wave, func(s side.Side) error {
 			if s.As.Keeper == nil {

@@ -69,8 +69,7 @@ func (r *round) config(role side.Role, wave string) side.Config {
 	if wave == "" {
 		return p.Config(role)
 	}
-	waves := p.PastAfter(r.now.State)
-	past := waves[slices.IndexFunc(waves, func(past plan.Past) bool { return past.Migration == wave })]
+	past := r.past(wave)
 	if role == side.Source || past.Live == side.Target {
 		return p.ConfigOf(past, role)
 	}
@@ -80,6 +79,11 @@ func (r *round) config(role side.Role, wave string) side.Config {
 	}
 	config.Aborted = true
 	return config
+}
+
+func (r *round) past(wave string) plan.Past {
+	waves := r.now.Sides.PastAfter(r.now.State)
+	return waves[slices.IndexFunc(waves, func(past plan.Past) bool { return past.Migration == wave })]
 }
 
 // with opens a side for one piece of work.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/core/numbers"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
@@ -38,6 +39,9 @@ func (w *Warden) endAgain(ctx context.Context, p *plan.Plan, role side.Role, pas
 					return err
 				}
 			}
+			if err := yieldAgain(ctx, s, p, wave); err != nil {
+				return err
+			}
 			ended = true
 			return s.Retire(ctx, live)
 		})
@@ -46,6 +50,14 @@ func (w *Warden) endAgain(ctx context.Context, p *plan.Plan, role side.Role, pas
 		}
 	}
 	return ended, nil
+}
+
+// yieldAgain has a target that is in a finished migration once more close the tables that left it.
+func yieldAgain(ctx context.Context, s side.Side, p *plan.Plan, wave plan.Past) error {
+	if left := p.LeftBy(wave); s.As.Yielder != nil && len(left) > 0 {
+		return s.As.Yielder.YieldAgain(ctx, left)
+	}
+	return nil
 }
 
 // missedMoves describes the moves of a finished migration that a target which is in it once more may not have been through.
@@ -192,10 +204,30 @@ func (w *Warden) reclose(ctx context.Context, p *plan.Plan, past []plan.Past, na
 	// They are closed in the last wave's name, so that the next try finishes what this one leaves.
 	config := p.ConfigOf(finished[len(finished)-1], side.Source)
 	config.Confirm = confirm
-	return w.with(ctx, config, func(source side.Side) error {
+	err := w.with(ctx, config, func(source side.Side) error {
 		if source.As.TableFencer == nil {
 			return nil
 		}
 		return source.As.TableFencer.CloseForGood(ctx, names)
+	})
+	for _, wave := range finished {
+		// The sequences of a wave whose tables were reopened on purpose are in use.
+		if err == nil && !slices.ContainsFunc(wave.Moved, func(name string) bool { return !slices.Contains(names, name) }) {
+			err = w.closeSequences(ctx, p, wave)
+		}
+	}
+	return err
+}
+
+// closeSequences closes once more those that a finished migration has handed over.
+func (w *Warden) closeSequences(ctx context.Context, p *plan.Plan, wave plan.Past) error {
+	return w.with(ctx, p.ConfigOf(wave, side.Source), func(source side.Side) error {
+		if source.As.Noter == nil {
+			return nil
+		}
+		if err := (numbers.Keeper{Migration: wave.Migration, Source: source.As.Noter, Witness: w.term.NoteNumbers}).CloseAgain(ctx); err != nil {
+			return fmt.Errorf("%w: %w", side.ErrLeftOpen, err)
+		}
+		return nil
 	})
 }
