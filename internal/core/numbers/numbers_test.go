@@ -56,7 +56,8 @@ func (s *sides) Draw(_ context.Context, name string, count int64, after *int64) 
 		return side.Counter{}, errDown
 	} else if name != s.sequence.Sequence {
 		return side.Counter{}, side.ErrNoSequence
-	} else if s.closed {
+	}
+	if s.closed {
 		closed := s.sequence
 		closed.FinishedBy = "m"
 		return closed, nil
