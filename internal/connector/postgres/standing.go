@@ -41,7 +41,7 @@ func (s *Side) occupant(ctx context.Context, prepared bool) (*side.Occupant, err
 	}
 	installed, err := s.State.Installed(ctx)
 	if installed {
-		err = s.Pools.Control.QueryRow(ctx, "SELECT id FROM _tidemark.migration").Scan(&o.Migration)
+		err = s.Pools.Control.QueryRow(ctx, "SELECT id, step = $1 FROM _tidemark.migration", int(side.Retired)).Scan(&o.Migration, &o.Finished)
 	}
 	if err != nil {
 		return nil, err

@@ -59,7 +59,7 @@ func ProblemOf(problems []side.Problem, table string) *side.Problem {
 }
 
 // Describe is Tables for a source that has yet to be opened. It needs no target.
-func Describe(ctx context.Context, open side.Opener, file spec.File) ([]*record.Table, []side.Problem, error) {
+func Describe(ctx context.Context, open side.Opener, file spec.File, planned ...*record.Table) ([]*record.Table, []side.Problem, error) {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	source, err := open(ctx, (&plan.Plan{File: file}).Config(side.Source))
@@ -67,5 +67,5 @@ func Describe(ctx context.Context, open side.Opener, file spec.File) ([]*record.
 		return nil, nil, fmt.Errorf("open the source: %w", err)
 	}
 	defer source.Close()
-	return Tables(ctx, source, file)
+	return Tables(ctx, source, file, planned...)
 }

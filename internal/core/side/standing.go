@@ -24,6 +24,8 @@ func (s Standing) Prepared() bool { return s.Fence.Step != 0 }
 type Occupant struct {
 	// Migration is empty if there is none.
 	Migration string
+	// Finished says that it has left the store. Only PostgreSQL says so, and only when it is not Prepared.
+	Finished bool
 	// Closed says that it, or one before it, has closed all of Config.Tables. Only a source that is not Prepared says so.
 	Closed bool
 	// Unsure says that Closed could not be read.

@@ -34,6 +34,7 @@ var endpoints = []endpoint{
 	byLeader(api.Start, transport.Operator, whole, (*leader.Leader).Start),
 	byLeader(api.GetStatus, transport.Operator, reporter, (*status.Reporter).Status),
 	byLeader(api.Barrier, transport.Operator, whole, (*leader.Leader).Barrier),
+	byLeader(api.GetMapped, transport.Operator, whole, (*leader.Leader).Mapped),
 	byLeader(api.Verify, transport.Operator, whole, (*leader.Leader).Verify),
 	byLeader(api.Repair, transport.Operator, whole, (*leader.Leader).Repair),
 	byLeader(api.Mismatches, transport.Operator, keeper, (*drift.Keeper).Mismatches),
@@ -71,7 +72,7 @@ var endpoints = []endpoint{
 
 // onlyLook has the operator's calls that put no command in the history.
 var onlyLook = []string{
-	api.Check.Name, api.GetStatus.Name, api.Barrier.Name, api.Mismatches.Name, api.Unrecorded.Name, api.Orphans.Name, api.KeptRows.Name, api.ForeignWrites.Name,
+	api.Check.Name, api.GetStatus.Name, api.Barrier.Name, api.GetMapped.Name, api.Mismatches.Name, api.Unrecorded.Name, api.Orphans.Name, api.KeptRows.Name, api.ForeignWrites.Name,
 }
 
 // These pick the part of the leader that answers a call.
