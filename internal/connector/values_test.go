@@ -26,10 +26,10 @@ import (
 
 // judgedTypes has the types whose values the validator judges, by their mapping. Of an array it judges the elements.
 var judgedTypes = map[string]string{
-	"": `boolean|smallint|int|bigint|real|float8|numeric|numeric(12,2)|numeric(38,18)|numeric(40,15)|numeric(50,40)|numeric(5,-2)|numeric(40,-2)|numeric(2,5)|` +
+	"": `boolean|smallint|int|bigint|real|float8|numeric|numeric(12,2)|numeric(38,18)|numeric(40,15)|numeric(50,40)|numeric(65,30)|numeric(5,-2)|numeric(40,-2)|numeric(2,5)|` +
 		`text|varchar(3)|char(3)|name|"char"|mood|bytea|uuid|date|timestamp|timestamptz|timestamptz(0)|timestamptz(4)|time|time(2)|timetz|inet|macaddr|bit(3)|varbit(3)|` +
-		`int[]|real[]|numeric(12,2)[]|date[]|timestamptz[]|varchar(3)[]|` +
-		`bigint PRIMARY KEY|numeric(12,2) PRIMARY KEY|numeric PRIMARY KEY|float8 PRIMARY KEY|text PRIMARY KEY|char(3) PRIMARY KEY|bytea PRIMARY KEY|date PRIMARY KEY|timestamptz PRIMARY KEY`,
+		`int[]|real[]|numeric(12,2)[]|numeric(65,30)[]|date[]|timestamptz[]|varchar(3)[]|` +
+		`bigint PRIMARY KEY|numeric(12,2) PRIMARY KEY|numeric(65,30) PRIMARY KEY|numeric PRIMARY KEY|float8 PRIMARY KEY|text PRIMARY KEY|char(3) PRIMARY KEY|bytea PRIMARY KEY|date PRIMARY KEY|timestamptz PRIMARY KEY`,
 	mapping.AsString: "bigint|numeric|numeric(12,2)|numeric(5,-2)|numeric(2,5)|uuid|date|timestamp|timestamptz|timestamptz(0)|" +
 		"bigint PRIMARY KEY|numeric PRIMARY KEY|numeric(12,2) PRIMARY KEY|uuid PRIMARY KEY|timestamptz PRIMARY KEY",
 	mapping.AsMicros: "timestamptz|timestamp(2)|timestamptz PRIMARY KEY",
@@ -76,7 +76,7 @@ func TestValidatorTakesJustTheValuesThatPostgresStores(t *testing.T) {
 	values := edgeValues(rand.New(rand.NewPCG(1, 0)))
 	for i, table := range tables {
 		t.Run(names[table.Name], func(t *testing.T) {
-			j := judges{t, cluster.Admin.Database(database.Name).Collection(table.Collection), mapping.NewCodec(table), relations[i], conn.Conn().PgConn()}
+			j := judges{t, cluster.Admin.Database(database.Name).Collection(table.Collection), table, mapping.NewCodec(table), relations[i], conn.Conn().PgConn()}
 			j.compare(documentsWith(table, values))
 		})
 	}
@@ -108,6 +108,7 @@ func documentsWith(table *record.Table, values []any) (documents []bson.D) {
 type judges struct {
 	*testing.T
 	collection *driver.Collection
+	mapped     *record.Table
 	codec      *mapping.Codec
 	relation   *catalog.Relation
 	postgres   *pgconn.PgConn
@@ -141,16 +142,20 @@ func (j judges) compare(documents []bson.D) {
 	}
 }
 
-// mayRefuse reports whether a value is in one of the two forms that the validator refuses because it cannot judge them.
+// mayRefuse reports whether a value is in a form that the validator refuses because it cannot judge it, or because only earlier releases wrote it.
 func (j judges) mayRefuse(value any) bool {
-	table := j.relation.Table
-	if column := table.Columns[0]; column.Type == record.Decimal {
+	table := j.mapped
+	if column := table.Columns[0]; column.DropsZeros {
 		switch value := value.(type) {
-		case float64: // a key with over 18 places
-			return table.Key[0] == 0 && column.Scale == nil && math.Mod(value, 1.0/(1<<18)) != 0
-		case string: // a number too long for a Decimal128 at its scale, with an exponent
-			precision, _, _ := column.Digits()
-			return precision > 34 && strings.ContainsAny(value, "eE")
+		case bson.M:
+			return j.mayRefuse(value["values"])
+		case bson.A:
+			return slices.ContainsFunc(value, j.mayRefuse)
+		case float64: // a key with over 18 places, or at a scale with over 16 digits before them
+			return table.Key[0] == 0 && (math.Mod(value, 1.0/(1<<18)) != 0 || column.Scale != nil && math.Abs(value) >= 1e16)
+		case string: // a number that a Decimal128 holds, or one too long for that at its scale, with an exponent
+			text, err := record.AppendDecimal(nil, []byte(value), column.Scale)
+			return err == nil && mapping.Decimal(text, column.Scale != nil, false).IsNumber() || column.Scale != nil && strings.ContainsAny(value, "eE")
 		}
 	}
 	return false

@@ -27,7 +27,8 @@ func disguises(m *migration) []disguise {
 		}
 		return documents
 	}
-	long, later, micros := "1"+strings.Repeat("0", 39), noon.Add(time.Hour), noon.UnixMicro()
+	round, long := "1"+strings.Repeat("0", 39), "1"+strings.Repeat("0", 38)+"1"
+	later, micros := noon.Add(time.Hour), noon.UnixMicro()
 	const atNoon = "'2022-07-01 12:00Z'"
 	return []disguise{
 		{"timestamptz", "(v)", "", atNoon,
@@ -40,9 +41,11 @@ func disguises(m *migration) []disguise {
 		{"timestamptz", "(v)", "string", atNoon, v("2022-07-01T12:00:00Z", "2022-07-01T13:00:00.000000+01:00"), v("2022-07-01T12:00:00.000001Z", "-Infinity")},
 		{"char(4)", "(v)", "", "'é'", v("é", "é ", "é     "), v("e   ", nil)},
 		{"char(4)", "(k) WHERE v = 'a'", "", "'a'", v("a "), v("b", "b   ")},
-		{"numeric", "(v)", "", long, v(long+".0", "0"+long, "1e39", decimal(m, "1E+39")), v(long+".5", 0.5, 7, decimal(m, "NaN"), decimal(m, "-Infinity"))},
-		{"numeric", "(v)", "", "1.5", v("1.5", "1.5"+long[1:]), v("1." + long + "1")},
-		{"numeric(50, 2)", "(v)", "", long, v(long, long+".000", decimal(m, "1E+39")), v("-"+long+".10", decimal(m, "1E+31"))},
+		{"numeric", "(v)", "", long, v(long+".0", "0"+long, long+"e0"), v(long+".5", 0.5, 7, decimal(m, "1E+39"), decimal(m, "NaN"), decimal(m, "-Infinity"))},
+		{"numeric", "(v)", "", round, v(round, round+".0", "0"+round, "1e39"), v(long, decimal(m, "2E+39"))},
+		{"numeric", "(v)", "", "1.5", v("1.5", "1.5"+round[1:]), v("1." + long + "1")},
+		{"numeric(50, 2)", "(v)", "", long, v(long, long+".000"), v("-"+long+".10", decimal(m, "1E+31"), decimal(m, "1E+39"))},
+		{"numeric(50, 2)", "(v)", "", round, v(round, round+".00"), v(long+".00", decimal(m, "2E+39"))},
 		{"numeric", "(k) WHERE v > 0", "", "1", v(long), v(-1)},
 		{"numeric(9, 2)", "(v)", "string", "0", v("0", "-0.00", "0.000"), v("-0.01", "10.00")},
 		{"int8", "(v)", "string", "7", v("07", "+7", "7.0"), v("-7", "0")},

@@ -33,6 +33,8 @@ type column struct {
 	inKey bool
 	// vector says that its text is read as the source would print it.
 	vector bool
+	// padded is what Padded says.
+	padded bool
 	field  *field
 	// micros and exact are the companions, or nil.
 	micros, exact *field
@@ -71,6 +73,7 @@ func NewCodec(t *record.Table) *Codec {
 	c := &Codec{table: t, root: &field{retired: slices.Clone(t.Ignored)}, columns: make([]column, len(t.Columns))}
 	for i := range t.Columns {
 		c.columns[i] = newColumn(t.Columns[i], slices.Contains(t.Key, i))
+		c.columns[i].padded = Padded(t, i)
 	}
 	for _, i := range t.Key {
 		if len(t.Key) == 1 {

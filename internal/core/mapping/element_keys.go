@@ -59,6 +59,9 @@ func (c *Codec) Holding(child *record.Table, key record.Key) (filter bson.D) {
 	}
 	for i, column := range child.Key {
 		path, col := c.holder(e, column)
+		if col.Scale != nil { // a Key has no last zeros, and a string has those of its scale
+			values[i] = col.normalKey(values[i])
+		}
 		b, typ, err := col.appendValue(nil, values[i])
 		if err != nil {
 			return nil

@@ -141,10 +141,8 @@ func (col *column) appendValue(dst []byte, v record.Value) ([]byte, bson.Type, e
 	case formBinary:
 		return appendBinary(dst, bson.TypeBinaryGeneric, v.Bytes), bson.TypeBinary, nil
 	case formDecimal:
-		if d, ok := toDecimal128(v.Bytes); ok {
-			return d.append(dst), bson.TypeDecimal128, nil
-		}
-		return appendString(dst, v.Bytes), bson.TypeString, nil
+		dst, typ := appendDecimal(dst, v.Bytes, col.Scale != nil, col.padded)
+		return dst, typ, nil
 	case formJSONB, formJSONBElement:
 		return col.appendNested(dst, v.Bytes)
 	case formArray:

@@ -144,7 +144,8 @@ func TestIDsThatMongoDBTellsApartHaveDifferentKeys(t *testing.T) {
 	}{
 		{[]record.Column{of(record.Int64)}, []string{`1`, `1.0`, dec("1.00")},
 			[]string{`"1"`, `1.5`, `null`, `{"a":1}`, `{"$oid":"00112233445566778899aabb"}`, `{"$minKey":1}`}},
-		{[]record.Column{of(record.Decimal)}, []string{dec("1.5"), dec("1.500"), `1.5`}, []string{`"1.5"`, `0.1`, dec("1E+40")}},
+		{[]record.Column{of(record.Decimal)}, []string{dec("1.5"), dec("1.500"), `1.5`}, []string{`"1.5"`, `0.1`}},
+		{[]record.Column{of(record.Decimal)}, []string{dec("1E+40"), dec("100E+38")}, []string{`"1` + strings.Repeat("0", 40) + `"`}},
 		{[]record.Column{of(record.Float64)}, []string{`0`, `-0.0`, dec("0.0")}, []string{dec("0.1")}},
 		{[]record.Column{of(record.JSONB)}, []string{`"[1, 2]"`}, []string{`"[1,2]"`}},
 		{[]record.Column{of(record.Timestamp)}, []string{noon}, []string{`{"date":` + noon + `,"micros":0}`}},

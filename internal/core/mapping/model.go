@@ -44,6 +44,8 @@ type Shape struct {
 	Labels             []string
 	Element            *Shape
 	Fields             []Shape
+	// Or is the second form that some values take.
+	Or *Shape
 }
 
 // Shape returns the type of the table's documents.
@@ -61,7 +63,9 @@ func (c *Codec) shapeOf(f *field) Shape {
 	case holdsMicros:
 		return Shape{Name: f.name, Kind: KindLong, Nullable: true, Optional: true}
 	case holdsExact:
-		return Shape{Name: f.name, Kind: c.columns[f.column].shape().Kind, Nullable: true, Optional: true}
+		s := c.columns[f.column].shape()
+		s.Name, s.Nullable, s.Optional = f.name, true, true
+		return s
 	}
 	col := &c.columns[f.column]
 	s := col.shape()
@@ -81,6 +85,10 @@ func (col *column) shape() Shape {
 		s.Element = new(col.element.shape())
 	case col.form == formText:
 		s.Labels = col.Labels
+	case col.isLong():
+		s.Or = &Shape{Kind: KindString}
+	case col.mayBePair():
+		s.Or = &Shape{Kind: KindObject, Fields: []Shape{{Name: dateName, Kind: KindDate}, {Name: microsName, Kind: KindInt}}}
 	}
 	return s
 }
@@ -97,6 +105,8 @@ type Place struct {
 	Scale *int  `json:"scale,omitempty"`
 	Tick  int64 `json:"tick,omitempty"`
 	Width int   `json:"width,omitempty"`
+	// Padded says that a decimal is a string if it has over 34 digits at its scale, even where the last are zeros.
+	Padded bool `json:"padded,omitempty"`
 	// Copy repeats a key column, and Micros is a time's companion.
 	Copy   string `json:"copy,omitempty"`
 	Micros string `json:"micros,omitempty"`
@@ -107,7 +117,7 @@ type Place struct {
 // Place returns that of a column, which has a constant default unless that is nil.
 func (c *Codec) Place(column int, constant record.Row) (Place, error) {
 	col := &c.columns[column]
-	p := Place{Field: col.field.path, Kind: kinds[col.form], Type: cmp.Or(col.Element, col.Type), Width: col.Width}
+	p := Place{Field: col.field.path, Kind: kinds[col.form], Type: cmp.Or(col.Element, col.Type), Width: col.Width, Padded: col.padded}
 	scalar := cmp.Or(col.element, col)
 	if col.element != nil {
 		p.Element = kinds[scalar.form]

@@ -21,7 +21,9 @@ const (
 	decimalDigits = 34
 	exponentBias  = 6176
 	exponentShift = 49
-	decimalSign   = 1 << 63
+	// highestExponent is that of a coefficient's last digit.
+	highestExponent = 6111
+	decimalSign     = 1 << 63
 	// These two set bits mark an infinity, a NaN or an oversized coefficient.
 	decimalSpecial  = 0x60 << 56
 	decimalInfinity = 0x78 << 56
@@ -126,7 +128,7 @@ func exactText(f float64) []byte {
 	return []byte(exact.FloatString(places))
 }
 
-// readDecimal takes a string only for a number that is written as one.
+// readDecimal takes a string only for a number that is too long for a Decimal128 with all its zeros.
 func readDecimal(dst []byte, v bson.RawValue, scale *int) ([]byte, error) {
 	if v.Type != bson.TypeString {
 		return appendNumber(dst, v, scale)

@@ -79,6 +79,9 @@ func isRuled(t *record.Table, column int) bool {
 func (col *column) buildsOn(row record.Row) bool {
 	v, _ := row.Next()
 	b, typ, _ := col.appendValue(nil, v) // a default is a value of its column
+	if col.form == formDecimal && !col.DropsZeros {
+		b, typ = appendDecimal(nil, v.Bytes, col.Scale != nil, true) // its documents may lack the field of a default that was a string
+	}
 	switch value := (bson.RawValue{Type: typ, Value: b}); {
 	case value.IsNumber():
 		digits, _ := appendNumber(nil, value, nil)

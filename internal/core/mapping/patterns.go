@@ -107,9 +107,13 @@ func scientific(whole, scale int) string {
 	return `[+-]?(` + strings.Join(forms, "|") + `)`
 }
 
-// longPattern matches a number that the column holds, and that at its scale is too long for a Decimal128.
+// longPattern matches a number that the column holds, and that its documents may have as a string.
 func (col *column) longPattern() string {
 	switch {
+	case col.DropsZeros && col.Scale == nil:
+		return `(` + longWithoutZeros + `|` + longFraction + `)(` + col.decimalPattern() + `)`
+	case col.DropsZeros:
+		return longWithoutZeros + col.plainPattern()
 	case col.Scale == nil:
 		return `(?=\+?` + longDecimal + `|[+-]?[1-9][\d.]*+[eE]\+?(3[4-9]|[4-9]\d|[1-9]\d\d))(` + col.decimalPattern() + `)`
 	case *col.Scale > exponentBias:

@@ -27,7 +27,11 @@ func newElementCodec(e *record.Embedding) *Codec {
 	for _, i := range e.Link {
 		t.Columns[i] = record.Column{Name: t.Columns[i].Name, Type: t.Columns[i].Type, Excluded: true}
 	}
-	return NewCodec(&t)
+	c := NewCodec(&t)
+	for _, i := range e.Table.Key {
+		c.columns[i].padded = Padded(e.Table, i)
+	}
+	return c
 }
 
 func (col *column) appendRows(dst []byte, v record.Value) (_ []byte, _ bson.Type, err error) {

@@ -180,6 +180,7 @@ func (m *mapper) apply(rule TableRule) {
 			m.exclude(i, rule.Columns[c.Name])
 		}
 	}
+	setDropsZeros(t, rule.planned == nil || !mayHavePaddedStrings(rule.planned))
 	m.declareIndexes(rule.Indexes, rule.planned)
 	m.requireRuledFields()
 	if t.OmitNulls = rule.OmitNulls; t.OmitNulls {

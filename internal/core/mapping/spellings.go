@@ -29,10 +29,13 @@ type Spelling struct {
 // Patterns of text, in MongoDB's dialect.
 const (
 	wholeDigits = `(0|[1-9]\d*)`
-	// longDecimal looks ahead for the digits that no Decimal128 holds.
-	longDecimal = `(?=-?[0.]*[1-9](\.?\d){34}|.*\.\d{6177})`
-	isoDay      = `(-?\d{4}|[+-][1-9]\d{4,})-\d\d-\d\d`
-	isoTime     = isoDay + `T\d\d:\d\d:\d\d\.\d{6}`
+	// longDecimal looks ahead for the digits that no Decimal128 holds, and longWithoutZeros for those that none holds with fewer last zeros.
+	longDecimal      = `(?=-?[0.]*[1-9](\.?\d){34}|.*\.\d{6177})`
+	longWithoutZeros = `(?=[+-]?([0.]*+[1-9](\.?\d){33}[0.]*+[1-9]|\d*+\.\d{6176}0*+[1-9]|0*+[1-9]\d{6145}))`
+	// longFraction is longDecimal for a number with a point and no exponent.
+	longFraction = `(?=\+?` + longDecimal + `[+-]?\d*+\.\d++\z)`
+	isoDay       = `(-?\d{4}|[+-][1-9]\d{4,})-\d\d-\d\d`
+	isoTime      = isoDay + `T\d\d:\d\d:\d\d\.\d{6}`
 	// newCapitals are the capital letters of Unicode 9 to 16. MongoDB's ICU has Unicode 8, and pairs them with no small letter.
 	newCapitals = `[\x{1C89}\x{1C90}-\x{1CBF}\x{2C2F}\x{A7AE}\x{A7B8}\x{A7BA}\x{A7BC}\x{A7BE}\x{A7C0}\x{A7C2}\x{A7C4}-\x{A7C7}\x{A7C9}\x{A7CB}\x{A7CC}` +
 		`\x{A7D0}\x{A7D6}\x{A7D8}\x{A7DA}\x{A7DC}\x{A7F5}\x{104B0}-\x{104D3}\x{10570}-\x{10595}\x{10D50}-\x{10D65}\x{16E40}-\x{16E5F}\x{1E900}-\x{1E921}]`
@@ -171,10 +174,15 @@ func (col *column) misspelled(u use) Spelling {
 			InRows: true, Found: col.hasOtherDigits(0, `-?`+wholeDigits+`(\.\d*[1-9])?`),
 			Advice: "as a Decimal128 if it has up to 34 digits, and otherwise as a string whose fraction does not end in 0",
 		}
-	case col.form == formDecimal && col.outgrowsDecimal128():
+	case col.padded:
 		return Spelling{
 			Found:  col.hasOtherDigits(*col.Scale, col.textPattern()),
 			Advice: "as a Decimal128 if it has up to 34 digits at the column's scale, and otherwise as a string at that scale",
+		}
+	case col.isLong():
+		return Spelling{
+			Found:  col.hasOtherDigits(*col.Scale, col.textPattern()),
+			Advice: "as a Decimal128 if it has up to 34 digits without its last zeros, and otherwise as a string at the column's scale",
 		}
 	case col.form == formString && col.textPattern() != "":
 		return Spelling{Found: otherString(path, col.textPattern()), Advice: "as the gateway prints it"}
@@ -244,14 +252,19 @@ func (col *column) hasOtherDigits(scale int, pattern string) bson.D {
 		return op("$or", append(where(path, "$gte", powerOfTen(exponent, "")), op("$nor", where(path, "$eq", math.Inf(1)))...),
 			append(where(path, "$lte", powerOfTen(exponent, "-")), op("$nor", where(path, "$eq", math.Inf(-1)))...))
 	}
-	other := op("$or", otherString(path, longDecimal+"("+pattern+")"), reaches(decimalDigits-scale))
+	long := reaches(decimalDigits - scale)
 	fine := ifType("$"+path, "double", hasRemainder("$"+path, doubleStep), false)
+	large := append(where(path, "$type", "double"), reaches(doubleWhole)...)
+	other := op("$or", otherString(path, longDecimal+"("+pattern+")"), long)
+	if !col.padded { // every Decimal128 is then written as one
+		other = op("$or", otherString(path, longWithoutZeros+"("+pattern+")"), op("$and", long, op("$or", large, fine)))
+	}
 	if col.inKey && col.Scale != nil { // the tests of doubles would refuse some that are keys
 		return other
 	} else if col.inKey {
 		return op("$or", other, fine)
 	}
-	return op("$or", other, append(where(path, "$type", "double"), reaches(doubleWhole)...), fine)
+	return op("$or", other, large, fine)
 }
 
 func op(operator string, operands ...any) bson.D {

@@ -36,6 +36,11 @@ func dateOfDays(days int64) int64 {
 	return days*millisPerDay + epochUnixMilli
 }
 
+// mayBePair reports whether some of the column's times are stored as {date, micros}.
+func (col *column) mayBePair() bool {
+	return col.form == formTimestamp && col.micros == nil && col.Tick() < 1000
+}
+
 func (col *column) appendTimestamp(dst []byte, n int64) ([]byte, bson.Type) {
 	switch {
 	case col.form == formMicros && record.Infinite(n):

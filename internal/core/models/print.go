@@ -99,6 +99,9 @@ func typeScriptOf(s mapping.Shape, indent string) string {
 	case len(s.Labels) > 0:
 		text = labels(s, " | ")
 	}
+	if s.Or != nil {
+		text += " | " + typeScriptOf(*s.Or, indent)
+	}
 	if s.Nullable {
 		text += " | null"
 	}
@@ -141,6 +144,9 @@ func (p *pythonTypes) of(s mapping.Shape, path string) string {
 	case len(s.Labels) > 0:
 		text = "typing.Literal[" + labels(s, ", ") + "]"
 	}
+	if s.Or != nil {
+		text += " | " + p.of(*s.Or, path)
+	}
 	if s.Nullable {
 		text += " | None"
 	}
@@ -157,6 +163,10 @@ func jsonSchema(m Models) string {
 
 // jsonSchemaOf is in MongoDB's dialect, since JSON's own types cannot tell a long from a decimal.
 func jsonSchemaOf(s mapping.Shape) map[string]any {
+	if other := s.Or; other != nil {
+		s.Or = nil
+		return map[string]any{"anyOf": []any{jsonSchemaOf(s), jsonSchemaOf(*other)}}
+	}
 	schema := map[string]any{}
 	if typ := spellings[s.Kind].bson; typ != "" && s.Nullable {
 		schema["bsonType"] = []string{typ, "null"}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/core/api"
+	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/spec"
@@ -112,6 +113,9 @@ func (c *checker) describe(ctx context.Context, source side.Side) (err error) {
 	var problems []side.Problem
 	c.plan.Tables, problems, err = Tables(ctx, source, c.plan.File)
 	c.Tables, c.Problems = len(c.plan.Tables), slices.Concat(c.Problems, problems, validations(c.plan.Tables))
+	if !c.plan.File.Target.BuiltIn() {
+		c.Problems = append(c.Problems, mapping.SecondForms(c.plan.Tables)...)
+	}
 	if err == nil && c.OK() { // A table with a problem would seem to be missing.
 		c.Problems = append(c.Problems, totals.Problems(c.plan.Tables, c.plan.File.Sums)...)
 	}

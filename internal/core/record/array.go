@@ -26,7 +26,10 @@ var ErrLowerBounds = errors.New("the array needs " + LowerBoundsName + ", with o
 
 // ElementColumn returns a column like c that holds one of its elements.
 func (c *Column) ElementColumn() Column {
-	return Column{Name: c.Name, Type: c.Element, Native: c.Native, Base: c.Base, Labels: c.Labels, Scale: c.Scale, Width: c.Width, As: c.As, RefusesNull: c.ElementRefusesNull}
+	return Column{
+		Name: c.Name, Type: c.Element, Native: c.Native, Base: c.Base, Labels: c.Labels, Scale: c.Scale, Width: c.Width, As: c.As,
+		DropsZeros: c.DropsZeros, RefusesNull: c.ElementRefusesNull,
+	}
 }
 
 // StartsAtOne reports whether every dimension has the usual lower bound.

@@ -116,6 +116,9 @@ type Column struct {
 	// there. Package mapping sets both. Key columns live in _id, and have a path only if they are repeated beside it.
 	Field []string `json:"field,omitempty"`
 	As    string   `json:"as,omitempty"`
+	// DropsZeros says that no document has one of its decimals as a string where a Decimal128 holds that with fewer last zeros.
+	// Package mapping sets it in a column whose values may be too long for one, unless an earlier release has copied the table.
+	DropsZeros bool `json:"drops_zeros,omitempty"`
 	// Chosen says that the operator gave Field to recopy, so that it holds whatever the migration file says.
 	Chosen bool `json:"chosen,omitempty"`
 	// Named is what the migration file calls the column, if it has since been renamed.

@@ -15,7 +15,8 @@ import (
 //	2  halts have causes, and jobs pin their tables
 //	3  halts and jobs have kinds that an earlier release would act on wrongly, a target keeps its place from wave to wave, and moves of fields are on record
 //	4  there is a rescue, whose stranded writes an earlier release would overwrite, and the plan has a record of each table's owner
-const stateVersion = 4
+//	5  a plan's columns may drop a decimal's last zeros, whose keys an earlier release would write a second time, as strings
+const stateVersion = 5
 
 // storedState has a token by which a writer whose answer was lost knows its own write.
 type storedState struct {

@@ -66,7 +66,7 @@ func TestAnOldStatesJobsArePinnedAndItsTablesStayHalted(t *testing.T) {
 }
 
 func TestALaterReleasesStateIsRefused(t *testing.T) {
-	if _, err := stored(t, `"version":5`).Refresh(t.Context()); err == nil || !strings.Contains(err.Error(), "version 5") {
+	if _, err := stored(t, `"version":6`).Refresh(t.Context()); err == nil || !strings.Contains(err.Error(), "version 6") {
 		t.Errorf("it was read with %v", err)
 	}
 }

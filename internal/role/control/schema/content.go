@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -31,13 +32,23 @@ const (
 
 func (s succession) content(state *plan.State) content {
 	switch rows := max(s.values(), s.storage()); {
-	case s.spoilsCopy(state):
+	case s.spoilsCopy(state), state.Live == side.Source && s.respellsDecimals():
 		return rewritten
 	case rows == refiled && state.Live == side.Target, rows == intact && s.reordered() && (state.Live == side.Source || s.t.KeyOrder.Collations != ""):
 		return doubtful
 	default:
 		return rows
 	}
+}
+
+// respellsDecimals reports whether a column would read its stored numbers with fewer zeros, or must now have some of them as strings.
+func (s succession) respellsDecimals() bool {
+	for i, place := range s.places {
+		if place != gone && (mapping.LosesZeros(s.old.Columns[i], s.t.Columns[place]) || mapping.Padded(s.t, place) && !mapping.Padded(s.old, i)) {
+			return true
+		}
+	}
+	return false
 }
 
 // values is what the changes to the columns and their types have done.

@@ -44,7 +44,7 @@ func (s catalog) diff(now schedule.Situation) migration.Revision {
 			if !followed && (halt == plan.TableRedefined || now.State.Live == side.Target) {
 				r.Halt[t.Name] = &plan.Halt{Cause: halt}
 			} else if !followed {
-				r.Define[t.Name], r.Recopy = keptSharded(now, old, t), append(r.Recopy, t.Name)
+				r.Define[t.Name], r.Recopy = keptSharded(now, old, mapping.ForNewCopy(t)), append(r.Recopy, t.Name)
 				spareUnasked(&r, now.State, old, t)
 			}
 		}

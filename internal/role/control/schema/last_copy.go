@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/api"
+	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -106,7 +107,8 @@ func scrutinyLeft(state *plan.State, table string) plan.Scrutiny {
 // sameKeys reports whether two definitions of a table give each row one key, in one place.
 func sameKeys(old, t *record.Table) bool {
 	return old.Collection == t.Collection && slices.EqualFunc(old.Key, t.Key, func(was, now int) bool {
-		return old.Columns[was].Name == t.Columns[now].Name && old.Columns[was].Type == t.Columns[now].Type
+		return old.Columns[was].Name == t.Columns[now].Name && old.Columns[was].Type == t.Columns[now].Type &&
+			mapping.Padded(old, was) == mapping.Padded(t, now) && !mapping.RespellsID(old.Columns[was], t.Columns[now])
 	})
 }
 

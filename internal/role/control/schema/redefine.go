@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/api"
+	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
@@ -24,8 +25,10 @@ func (s catalog) definitionToRecopy(ctx context.Context, now schedule.Situation,
 	}
 	if err == nil && now.State.Live == side.Target {
 		t, err = s.liveDefinition(ctx, now, old, request)
-	} else if t != nil && !request.Unshard {
-		t = keptSharded(now, old, t)
+	} else if t != nil {
+		if t = mapping.ForNewCopy(t); !request.Unshard {
+			t = keptSharded(now, old, t)
+		}
 	}
 	if err != nil || t == nil || alike(t, old) {
 		return nil, err
