@@ -107,7 +107,24 @@ func (g *Group) seek(ctx context.Context, rows []memberRow) error {
 			return err
 		}
 	}
+	for _, r := range rows {
+		g.inheritProblem(r)
+	}
 	return nil
+}
+
+// inheritProblem keeps a row from passing for absent if its key leads to a document that could not be taken apart.
+func (g *Group) inheritProblem(r memberRow) side.Entry {
+	entry, m := g.stored[r.place()], r.member
+	if entry.Row != nil || entry.Problem != "" || !m.IsChild() {
+		return entry
+	}
+	if parent := m.ParentKey(m.Own.RowOfKey(record.Key(r.key))); parent != nil {
+		if above := g.inheritProblem(memberRow{m.Parent, string(parent)}); above.Row == nil && above.Problem != "" {
+			entry, g.stored[r.place()] = above, above
+		}
+	}
+	return entry
 }
 
 // seekChildren reads the documents that hold some rows of one table.

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -57,15 +58,19 @@ func findHolders(ctx context.Context, c *store.Collection, ops []*record.Op) err
 	var row record.Row
 	err = c.FindKeys(ctx, candidates, nil, func(key record.Key, document bson.Raw) {
 		var unreadable error
-		if row, unreadable = c.Codec.AppendRow(row[:0], document); unreadable != nil {
+		if row, unreadable = c.Codec.AppendOpenRow(row[:0], document); unreadable != nil {
 			otherwise = slices.Clone(key) // It may be the holder, and a read of it says what is wrong.
 		} else if values := row.Values(nil, len(t.Columns)); t.Covers(rule, values) {
 			holders[t.NameUnder(rule, values)] = slices.Clone(key)
 		}
 	})
-	for _, op := range ops {
-		if op.Key = holders[t.NameUnder(rule, op.By.Values)]; op.Key == nil {
-			op.Key = otherwise
+	for i := 0; i < len(ops) && err == nil; i++ {
+		switch ops[i].Key = holders[t.NameUnder(rule, ops[i].By.Values)]; {
+		case ops[i].Key != nil:
+		case len(ops) == 1 || bytes.Equal(otherwise, noRow):
+			ops[i].Key = otherwise
+		default: // find whose candidate that was
+			err = findHolders(ctx, c, ops[i:i+1])
 		}
 	}
 	return err

@@ -81,6 +81,8 @@ type transaction struct {
 	// relations has each op's table, and actAs takes the application's role.
 	relations []*catalog.Relation
 	actAs     []store.Query
+	// unlessCascaded has, for each op with After, the condition that it stands for.
+	unlessCascaded []string
 	// checks follow the first actAs, and serializes is the guess that they test.
 	checks     []store.Query
 	serializes *atomic.Bool
@@ -256,9 +258,12 @@ func (s *Server) begin(ctx context.Context, t *transaction) (opening, shares []s
 	var used store.Needs
 	var tables, locks []int64
 	writes, migrated := t.Writes(), false
-	t.relations = make([]*catalog.Relation, len(t.Txn))
+	t.relations, t.unlessCascaded = make([]*catalog.Relation, len(t.Txn)), make([]string, len(t.Txn))
 	for i, op := range t.Txn {
 		r, err := s.Relation(ctx, op.Table)
+		if err == nil {
+			t.unlessCascaded[i], err = s.unlessCascaded(ctx, r, op.After)
+		}
 		if err != nil {
 			return nil, nil, err
 		}
@@ -342,6 +347,7 @@ func (t *transaction) translate(take func(op int, row record.Row) error) (ops []
 		if err := cmp.Or(err, operate(&q, op)); err != nil {
 			return nil, err
 		}
+		q.SQL += t.unlessCascaded[i]
 		judged, err := t.judged(i, q, blank)
 		if err != nil {
 			return nil, err
