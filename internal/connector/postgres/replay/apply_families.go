@@ -42,7 +42,10 @@ type difference struct {
 }
 
 // applyFamilies applies a batch with each family taken apart into rows.
-func (s *Receiver) applyFamilies(ctx context.Context, batch side.Batch) error {
+func (s *Receiver) applyFamilies(ctx context.Context, batch side.Batch) (err error) {
+	if batch.Passed, err = s.withPassedChildren(ctx, batch); err != nil {
+		return err
+	}
 	if !slices.ContainsFunc(batch.Changes, func(c side.Change) bool { return c.Table.Embeds() }) {
 		return s.applyWithUpdates(ctx, batch)
 	}

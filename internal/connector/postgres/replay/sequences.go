@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -52,13 +53,53 @@ func (s *Receiver) planMarks(ctx context.Context, batch side.Batch) (steps []ste
 				}
 				place, places[k], steps = len(steps), len(steps), append(steps, step{table: table, marks: &batch.Lane, repairs: k.repairs})
 			}
-			// A key is marked by its write or its delete, whatever was folded into that.
-			if slices.ContainsFunc(steps[place].table.counters, func(n rules.Counter) bool { return !passed || !slices.Contains(c.Table.Key, n.Column) }) {
+			// A key is marked by its write or its delete, whatever was folded into that. A child that came and went has neither.
+			whole := !passed || steps[place].table.embedded
+			if slices.ContainsFunc(steps[place].table.counters, func(n rules.Counter) bool { return whole || !slices.Contains(c.Table.Key, n.Column) }) {
 				steps[place].changes = append(steps[place].changes, c)
 			}
 		}
 	}
 	return slices.DeleteFunc(steps, func(s step) bool { return len(s.changes) == 0 }), nil
+}
+
+// withPassedChildren returns a batch's Passed, with a Put of each numbered child that a family had only in a version which is not written.
+func (s *Receiver) withPassedChildren(ctx context.Context, batch side.Batch) ([]side.Change, error) {
+	passed := slices.Clip(batch.Passed)
+	written := map[side.RowID]record.Row{}
+	for _, c := range batch.Changes {
+		if c.Table.Embeds() {
+			written[side.IDOf(c.Table, c.Key)] = c.Row
+		}
+	}
+	numbered, seen := map[*record.Table]bool{}, map[[2]side.RowID]bool{}
+	for i, root := range batch.Passed {
+		last := written[side.IDOf(root.Table, root.Key)]
+		if root.Kind != side.Put || !root.Table.Embeds() || bytes.Equal(root.Row, last) {
+			continue
+		}
+		if _, known := numbered[root.Table]; !known {
+			numbered[root.Table] = false
+			for _, t := range root.Table.Family()[1:] {
+				table, err := s.replayedAs(ctx, t)
+				if err != nil {
+					return nil, err
+				}
+				numbered[t] = len(table.counters) > 0
+				numbered[root.Table] = numbered[root.Table] || numbered[t]
+			}
+		}
+		if !numbered[root.Table] {
+			continue
+		}
+		_, others := withoutAlike(root.Table, last, root.Row)
+		for _, c := range childrenOf(&batch.Passed[i], others) {
+			if version := [2]side.RowID{c.id(), side.IDOf(c.table, record.Key(c.row))}; numbered[c.table] && !seen[version] {
+				seen[version], passed = true, append(passed, side.Change{Kind: side.Put, Table: c.table, Key: c.key, Row: c.row})
+			}
+		}
+	}
+	return passed, nil
 }
 
 // RequireKnownNumbers fails while only the operator can say how far a sequence has to move.
