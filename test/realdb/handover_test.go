@@ -105,3 +105,21 @@ func TestRestoreAfterFinishIsReconciled(t *testing.T) {
 		t.Errorf("the operator's counter gave %d", first)
 	}
 }
+
+func TestFinishAsksForTheRightToCloseASequenceInUse(t *testing.T) {
+	m := prepare(t, setup{schema: "CREATE TABLE tickets (id bigint PRIMARY KEY)"})
+	m.asAdmin(`CREATE ROLE stranger; CREATE SEQUENCE tickets_id_seq; ALTER SEQUENCE tickets_id_seq OWNER TO stranger;
+		GRANT ALL ON tickets_id_seq TO PUBLIC; ALTER TABLE tickets ALTER id SET DEFAULT nextval('tickets_id_seq')`)
+	m.start()
+	m.cutover()
+	draw := m.risingNumbers()
+	draw("tickets")
+	m.settle()
+	grant := "GRANT stranger TO " + pgtest.Migrator
+	m.cli.Refused("tickets_id_seq (fix: "+grant+")", "finish")
+	m.asAdmin(grant)
+	m.settle()
+	m.cli.Must("finish")
+	m.awaitClosedSequences("tickets_id_seq")
+	draw("tickets")
+}
