@@ -35,7 +35,8 @@ func fullParcel(t *testing.T) parcel {
 		Stamp: 1<<61 + 3, Order: 1 << 62, Txn: 1<<63 + 5,
 	}
 	for field, value := range reflect.ValueOf(full).Fields() {
-		if value.IsZero() && field.Name != "Child" && field.Name != "Repair" { // a mark is whole without the one, and no log gives the other
+		// A mark is whole without its child, no log gives a repair, and no lane is dealt a table's fault.
+		if value.IsZero() && field.Name != "Child" && field.Name != "Repair" && field.Name != "Orphaned" {
 			t.Errorf("a change has a field %s, which a spill must keep too", field.Name)
 		}
 	}
