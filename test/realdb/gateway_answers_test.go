@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
 func TestGatewayTakesNoRowForAnotherOrForNone(t *testing.T) {
@@ -59,4 +61,15 @@ func TestGatewayTakesNoRowForAnotherOrForNone(t *testing.T) {
 	}
 	spoil("acct", 3)
 	m.expectReply("the stored document is no row", by("c3"), by("nobody"))
+
+	// The application may only append its ids.
+	on := func(collection string, actions ...string) bson.M {
+		return bson.M{"resource": bson.M{"db": m.target.Name, "collection": collection}, "actions": actions}
+	}
+	m.ok(m.admin.RunCommand(t.Context(), bson.D{
+		{Key: "createRole", Value: "teller"}, {Key: "roles", Value: bson.A{}}, {Key: "privileges", Value: bson.A{on("acct", "find", "update"), on("request", "insert")}},
+	}).Err())
+	m.ok(m.admin.RunCommand(t.Context(), bson.D{{Key: "updateUser", Value: mongotest.AppUser}, {Key: "roles", Value: bson.A{"teller"}}}).Err())
+	m.awaitReply(`"code":"forbidden"`, gatewayOp("get", "request", 1, ""))
+	replaceAndPay()
 }

@@ -34,8 +34,10 @@ type Op struct {
 	Row Row
 	// By, if set, takes the place of the Key of a Get.
 	By *Lookup
-	// After has a Get find no row if a foreign key's action can take its table's rows along with a row of one of these.
-	After []*Table
+	// Inserting says that a Get only tells whether an insert would meet a row, and so needs an insert's rights.
+	// It finds none if a foreign key's action can take its table's rows along with a row of a table in After.
+	Inserting bool
+	After     []*Table
 }
 
 // An op that fails with one of these errors refuses its whole transaction.

@@ -28,7 +28,7 @@ func readOfIDs(ops side.Txn) (read side.Txn) {
 		if i == 0 || op.Kind != record.Insert || uses[side.IDOf(op.Table, op.Key)] > 1 || embeddedIn(op.Table, deleted) {
 			continue
 		}
-		read = append(read, record.Op{Kind: record.Get, Table: op.Table, Key: op.Key, After: deleted})
+		read = append(read, record.Op{Kind: record.Get, Table: op.Table, Key: op.Key, Inserting: true, After: deleted})
 	}
 	return read
 }

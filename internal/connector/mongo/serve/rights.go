@@ -136,6 +136,9 @@ func (s *Server) permitOne(own access.UserRights, txn side.Txn) error {
 		}
 		earlier, _ := s.movedUsers(op.Table)
 		named := current || slices.Contains(earlier, own.User)
+		if op.Inserting {
+			op.Kind = record.Insert
+		}
 		actions := actionsOf[op.Kind]
 		if op.Table.Member.IsChild() && op.Kind != record.Get { // It changes its root's document.
 			actions = actionsOf[record.Update]

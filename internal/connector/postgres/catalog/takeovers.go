@@ -1,8 +1,8 @@
 package catalog
 
 import (
+	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/expression"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -95,6 +95,12 @@ func (f *facts) checksOf(typ uint32) (checks []domainCheckFacts) {
 	return checks
 }
 
+// plainNull matches NULL with any casts. The server prints keywords in upper case, and types in lower case or quoted.
+var plainNull = regexp.MustCompile(`^\(*NULL(::([a-z0-9_ .,:()[\]]|"[^"]*")+)?$`)
+
+// HasDefault reports whether an insert that leaves the column out may give it anything but null.
+func (c Column) HasDefault() bool { return c.Default != "" && !plainNull.MatchString(c.Default) }
+
 // addTakeovers lists what only PostgreSQL does for a table.
 func (f *facts) addTakeovers(t *tableFacts, r *Relation) {
 	f.addConstraints(t, r)
@@ -108,7 +114,7 @@ func (f *facts) addTakeovers(t *tableFacts, r *Relation) {
 			add(record.GeneratedTakeover)
 			continue
 		}
-		if column.Default != "" && !strings.HasPrefix(strings.TrimLeft(column.Default, "("), "NULL") {
+		if column.HasDefault() {
 			add(record.DefaultTakeover)
 		}
 		if !c.Judged() && !isCitext(column.BaseSQL) { // that keeps any text as it is
