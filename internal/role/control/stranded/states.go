@@ -84,7 +84,7 @@ func (s keySet) each(ctx context.Context, source side.Side, visit func(side.RowI
 		}
 		for some := range slices.Chunk(keys, keysPerLookup) {
 			call, cancel := context.WithTimeout(ctx, duty.LookTimeout)
-			entries, _, err := source.Lookup(call, side.LookupRequest{Table: t, Keys: some})
+			entries, _, err := source.Lookup(call, side.LookupRequest{Table: t, Keys: some, Sample: true})
 			if cancel(); errors.Is(err, side.ErrAltered) { // The plan follows that only once there is a list.
 				break
 			} else if err != nil {
