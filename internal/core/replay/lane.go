@@ -169,6 +169,10 @@ func (l *lane) step(ctx context.Context) error {
 	if batch = l.skipApplied(batch); ok && !l.cursor.Position.Before(batch.through) {
 		return nil
 	}
+	batch, later := l.withinVersions(batch)
+	if len(later.changes) > 0 {
+		l.queue.putBack(later)
+	}
 	batch = l.withinRoots(batch)
 	err := l.replay(ctx, batch, true, func(ctx context.Context, writes []side.Change) ([]side.Rejection, error) {
 		return l.commitAlone(ctx, writes, side.Later(batch.through, l.cursor.Position))

@@ -77,6 +77,10 @@ func (l *lane) attend(ctx context.Context, m *meeting, batch segment) error {
 			return err
 		}
 	}
+	batch, err := l.shedVersions(ctx, batch)
+	if err != nil {
+		return err
+	}
 	return l.replay(ctx, batch, false, func(ctx context.Context, writes []side.Change) (refused []side.Rejection, err error) {
 		owed := l.owedRows()
 		if err = errCollided; len(owed) == 0 {

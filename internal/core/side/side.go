@@ -165,6 +165,8 @@ type Layout struct {
 	Direct bool `json:"-"`
 	// BacklogOps, if set, is how many ops to give at once to a side that gains little from more. No more wait for it until its speed is known.
 	BacklogOps int `json:"-"`
+	// MostVersions, if set, is how often one batch may write a key or a unique value, as Versions counts them.
+	MostVersions int `json:"-"`
 	// Sliced says that any number of logs may be open on one stream, and that
 	// each costs only its slice.
 	Sliced bool `json:"sliced"`

@@ -63,7 +63,6 @@ func (p *replayPlan) vacateTable(ctx context.Context, c *store.Collection, chang
 	if err != nil {
 		return nil, nil, err
 	}
-	same := sameUniqueValues(c.Table)
 	// A key's earlier versions come and go before any key takes its last, so that no two of them meet.
 	var passing []side.Change
 	for len(changes) > 0 {
@@ -79,7 +78,7 @@ func (p *replayPlan) vacateTable(ctx context.Context, c *store.Collection, chang
 			if versions[i] = (side.Change{Kind: side.Put, Table: c.Table, Key: key, Row: row}); row == nil {
 				versions[i].Kind = side.Delete
 			}
-			keeps = keeps && row != nil && same(old.Row, row)
+			keeps = keeps && row != nil && c.Table.SameUniqueValues(old.Row, row)
 		}
 		if keeps || old.Problem != "" && !slices.ContainsFunc(own, func(change side.Change) bool { return !isPartial(change) }) {
 			rest = append(rest, own...)
@@ -96,22 +95,4 @@ func (p *replayPlan) vacateTable(ctx context.Context, c *store.Collection, chang
 		}
 	}
 	return append(passing, takers...), rest, nil
-}
-
-// sameUniqueValues returns a test of whether two rows agree on all that the table's unique indexes look at.
-func sameUniqueValues(t *record.Table) func(a, b record.Row) bool {
-	var columns []int
-	for _, index := range t.Indexes {
-		if index.Unique {
-			columns = append(columns, index.Columns...)
-			for _, test := range slices.Concat(index.Where...) {
-				columns = append(columns, test.Column)
-			}
-		}
-	}
-	var as, bs []record.Value
-	return func(a, b record.Row) bool {
-		as, bs = a.Values(as[:0], len(t.Columns)), b.Values(bs[:0], len(t.Columns))
-		return !slices.ContainsFunc(columns, func(i int) bool { return as[i].State != bs[i].State || !bytes.Equal(as[i].Bytes, bs[i].Bytes) })
-	}
 }

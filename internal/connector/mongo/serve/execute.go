@@ -148,6 +148,9 @@ func (s *Server) executeGroup(ctx context.Context, c *caller, txns []side.Txn, o
 	for i := range outcomes {
 		if outcomes[i].Position = side.EndOf(commit); err != nil {
 			outcomes[i] = side.Outcome{Err: err}
+		} else if errors.Is(outcomes[i].Err, errCrowded) {
+			s.executeGroup(ctx, c, txns[i:], outcomes[i:])
+			return
 		} else if _, again := errors.AsType[doubtful](outcomes[i].Err); again {
 			settling := *c
 			settling.settling = true
@@ -274,6 +277,8 @@ type Group struct {
 	migrating []string
 	trials    side.Trials
 	book      claims.Book
+	// versions counts the writes. A rehearsal has none.
+	versions *side.Versions
 	// What it reads, and what it returns, may each take roomBytes.
 	roomBytes, readBytes, returnedBytes int
 }
@@ -398,8 +403,9 @@ func (g *Group) canGoBack(collection string) bool {
 	return migrating
 }
 
-// runAll gathers the writes of the transactions that have no error yet. It returns the refusal of one that is settling.
+// runAll gathers the writes of the transactions that have no error yet, up to the first that is crowded out. It returns the refusal of one that is settling.
 func (g *Group) runAll(txns []side.Txn, outcomes []side.Outcome, settling bool) error {
+	g.versions = side.NewVersions(g.side.Layout().MostVersions)
 	for i, txn := range txns {
 		if outcomes[i].Err != nil {
 			continue
@@ -409,6 +415,9 @@ func (g *Group) runAll(txns []side.Txn, outcomes []side.Outcome, settling bool) 
 		case err == nil:
 			g.write(d.documents)
 			outcomes[i].Rows = d.rows
+		case errors.Is(err, errCrowded):
+			outcomes[i].Err = err
+			return nil
 		case errors.Is(err, side.ErrNoRoom) || errors.Is(err, side.ErrUnavailable) || errors.Is(err, side.ErrBlocked) || !slices.ContainsFunc(passed, mayBeRefused):
 			outcomes[i].Err = err
 		case !settling:
@@ -428,12 +437,15 @@ func mayBeRefused(op record.Op) bool {
 
 // run returns what a transaction reads and writes. If it is refused, that is of the ops that passed, and the group is as it was.
 func (g *Group) run(txn side.Txn) (_ *draft, err error) {
-	d := &draft{Group: g, changed: map[place]side.Entry{}, named: map[memberRow]record.Row{}, rows: make([]record.Row, 0, len(txn))}
+	d := &draft{Group: g, changed: map[place]side.Entry{}, listed: map[place]int{}, rows: make([]record.Row, 0, len(txn))}
 	moves := claims.Moves{}
 	for i := 0; i < len(txn) && err == nil; i++ {
 		err = d.run(txn[i], moves)
 	}
 	if err = cmp.Or(err, d.settleDeferred(), d.writeTouched()); err == nil {
+		err = d.countVersions()
+	}
+	if err == nil {
 		g.returnedBytes += d.heldBytes
 		maps.Copy(g.stored, d.changed)
 		g.book.Commit(moves)
@@ -462,7 +474,7 @@ func (d *draft) run(op record.Op, moves claims.Moves) error {
 		root := memberRow{member, at.key}
 		if err = d.book.Move(moves, d.collectionOf(member.Whole).Rules(), op.Key, old, row); err == nil {
 			err = d.writeMember(root, row)
-			d.named[root] = op.Row
+			d.unlisted.name(root, op.Row)
 		}
 	default:
 		if err = d.book.Move(moves, d.collectionOf(op.Table).Rules(), op.Key, old, row); err == nil {
@@ -493,7 +505,7 @@ func (d *draft) add(w documentWrite) error {
 			return err
 		}
 	}
-	d.documents = append(d.documents, w)
+	d.list(w)
 	return nil
 }
 

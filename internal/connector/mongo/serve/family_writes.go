@@ -15,12 +15,13 @@ type draft struct {
 	// rows has those of the ops that have passed, and documents their writes, in order.
 	rows      []record.Row
 	documents []documentWrite
+	// listed has the place among those of each document's latest write.
+	listed map[place]int
 	// heldBytes is what the rows and the families among the documents take.
 	heldBytes int
 	// touched has the roots whose families have changed since they were last among the documents.
-	touched []memberRow
-	// named has what the latest op on each of those has given, if that op was on the root itself.
-	named map[memberRow]record.Row
+	touched  []memberRow
+	unlisted unlisted
 	// deferred has the children whose parents must be there at the end.
 	deferred []memberRow
 }
@@ -74,9 +75,8 @@ func (d *draft) touch(r memberRow) error {
 
 // writeMember gives a row of a family its new value, or none, and does what the foreign keys between the family's tables would.
 func (d *draft) writeMember(r memberRow, row record.Row) error {
-	// The source judges a check or a unique rule at each write. Only a change to a row that is there can hide that an earlier one broke it.
-	// A root's deletion must not be lost in its next insert either.
-	if d.entry(r.place()).Row != nil || !r.member.IsChild() {
+	old := d.entry(r.place()).Row
+	if d.unlisted.hiddenBy(r, old, row) {
 		if err := d.writeTouched(); err != nil {
 			return err
 		}
@@ -92,6 +92,7 @@ func (d *draft) writeMember(r memberRow, row record.Row) error {
 		err = d.remove(r)
 	} else if err == nil {
 		d.changed[r.place()] = side.Entry{Row: row}
+		d.unlisted.put(r, old, row)
 		err = d.touch(r)
 	}
 	if err != nil {
@@ -151,15 +152,15 @@ func (d *draft) settleDeferred() error {
 
 // writeTouched adds the touched families, as they now stand, to the documents.
 func (d *draft) writeTouched() error {
-	touched := d.touched
-	d.touched = nil
+	touched, named := d.touched, d.unlisted.named
+	d.touched, d.unlisted = nil, unlisted{}
 	for _, root := range touched {
 		family, err := d.putTogether(root)
 		if err == nil {
 			err = d.hold(len(family))
 		}
 		if err == nil {
-			err = d.add(documentWrite{record.Op{Table: root.member.Whole, Key: record.Key(root.key), Row: family}, d.givenTo(root, family)})
+			err = d.add(documentWrite{record.Op{Table: root.member.Whole, Key: record.Key(root.key), Row: family}, givenTo(root, family, named[root])})
 		}
 		if err != nil {
 			return err
@@ -169,15 +170,14 @@ func (d *draft) writeTouched() error {
 }
 
 // givenTo returns the columns of a family that the ops since its last write have named.
-func (d *draft) givenTo(root memberRow, family record.Row) record.Row {
+func givenTo(root memberRow, family, named record.Row) record.Row {
 	own, all := len(root.member.Own.Columns), len(root.member.Whole.Columns)
 	values := slices.Repeat([]record.Value{{State: record.Unchanged}}, all)
-	if named := d.named[root]; named != nil {
+	if named != nil {
 		copy(values, named.Values(nil, own))
 	} else if family != nil {
 		copy(values[own:], family.Values(nil, all)[own:])
 	}
-	delete(d.named, root)
 	return record.NewRow(values...)
 }
 

@@ -163,8 +163,15 @@ func (s *Store) Layout() side.Layout {
 	if p.HomeLanes > 0 {
 		layout.PartLanes = p.ShardLanes
 	}
+	if s.Sharded() {
+		layout.MostVersions = MostVersions
+	}
 	return layout
 }
+
+// MostVersions is how often a transaction may write one document, or one entry of an index, on a sharded cluster. A shard commits a
+// prepared transaction's versions of it by recursion, and from some 700 on overflows its stack. Any transaction may turn out to span shards.
+const MostVersions = 200
 
 // Sharded reports whether the server is a router of a sharded cluster.
 func (s *Store) Sharded() bool { return s.Hello.Msg == "isdbgrid" }

@@ -44,6 +44,8 @@ type Options struct {
 	Sliced bool
 	// BatchChanges, if set, is the most changes in a LogBatch.
 	BatchChanges int
+	// MostVersions is that of its layout.
+	MostVersions int
 	// ChunkRows, if set, is the most rows in a Chunk.
 	ChunkRows int
 	// Gap is how long an application's commit is in the log before scans see
@@ -167,7 +169,7 @@ type (
 
 func (c *conn) Layout() side.Layout {
 	o := c.store.options
-	return side.Layout{Shards: o.Shards, Lanes: o.Lanes, Sliced: o.Sliced, Direct: o.Kind == Direct, Stamped: o.Role == side.Target}
+	return side.Layout{Shards: o.Shards, Lanes: o.Lanes, Sliced: o.Sliced, Direct: o.Kind == Direct, Stamped: o.Role == side.Target, MostVersions: o.MostVersions}
 }
 
 func (c *conn) Close() {}
