@@ -24,6 +24,7 @@ import (
 
 type settings struct {
 	tidemarks, upFlags, fileLines   []string
+	gateways                        []string
 	dsync, schema                   string
 	postgresURL, mongoURL           string
 	cacheMiB                        int
@@ -34,6 +35,9 @@ type settings struct {
 	duration, limit, control, every time.Duration
 	embed, limits, json, running    bool
 }
+
+// gatewayFigures send requests to the gateways.
+var gatewayFigures = []string{"hot-keys", "payments", "peak", "peak-large"}
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -63,6 +67,9 @@ func command() *cobra.Command {
 			if s.cacheMiB != 0 && (s.cacheMiB < 256 || s.postgresURL != "" || s.mongoURL != "") {
 				return errors.New("--cache must be 256 or more, and is for servers that are started here")
 			}
+			if s.running && len(s.gateways) == 0 && slices.ContainsFunc(args, func(name string) bool { return slices.Contains(gatewayFigures, name) }) {
+				return errors.New("with --running, these figures need --gateways: " + strings.Join(gatewayFigures, ", "))
+			}
 			c.SilenceUsage = true
 			return measure(c.Context(), s, args)
 		},
@@ -75,6 +82,7 @@ func command() *cobra.Command {
 	flags.StringVar(&s.schema, "schema", "plain", "plain, indexed (three secondary indexes) or unique (one of those is unique)")
 	flags.StringSliceVar(&s.tidemarks, "tidemark", []string{"./tidemark"}, "the tidemark programs, which take turns")
 	flags.BoolVar(&s.running, "running", false, "use the cluster that TIDEMARK_CONTROL names, whose CPU is not counted (default: start one here for each run)")
+	flags.StringSliceVar(&s.gateways, "gateways", nil, "the `URLs` of that cluster's gateways, which have the token in TIDEMARK_TOKEN")
 	flags.StringArrayVar(&s.upFlags, "up-flag", nil, "a flag for tidemark up, which otherwise has its defaults")
 	flags.StringArrayVar(&s.fileLines, "file-line", nil, "a line for the migration file, which otherwise has its defaults")
 	flags.Int64Var(&s.swapEvery, "swap-every", 0, "in a backlog, have two rows trade the value of the unique column once in so many changes")
@@ -85,7 +93,7 @@ func command() *cobra.Command {
 	flags.IntVar(&s.rounds, "rounds", 3, "runs of each tool")
 	flags.Float64Var(&s.scale, "scale", 1, "multiplies the numbers of rows and changes")
 	flags.IntVar(&s.tables, "tables", figures["peak"].data.tables, "how many tables, for tables, peak and peak-large")
-	flags.IntVar(&s.writesPerSecond, "writes", 80_000, "writes a second, for lag and application")
+	flags.IntVar(&s.writesPerSecond, "writes", 80_000, "writes a second, for lag, application and hot-keys")
 	flags.IntVar(&s.readsPerSecond, "reads", 500, "single reads a second, with a fifth as many single updates, for peak and peak-large")
 	flags.DurationVar(&s.duration, "duration", 30*time.Second, "how long to write in each direction for lag, and in each stretch for application")
 	flags.DurationVar(&s.control, "control", 0, "how long the load of peak and peak-large runs alone before start (default: --duration, up to 20s)")

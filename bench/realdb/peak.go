@@ -19,11 +19,15 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/base/retry"
 )
 
 // hotCommitKeys is how many updates of hot keys share a durable commit. Each must step over the versions before it.
 const hotCommitKeys = 100
+
+// A transaction through the gateway has at most gatewayOps, and companions of them are on other keys than the hot one.
+const gatewayOps, companions = 1000, 20
 
 const (
 	// longestWarmUp bounds the warm-up, and a control whose length is not given.
@@ -53,7 +57,12 @@ func throughThePeak(ctx context.Context, t *trial, m *tidemark, source rowStore,
 		return err
 	}
 	defer requests.Close()
-	rows, documents, line := spreadRows{source, requests}, spreadDocuments{target}, &timeline{trial: t, tool: m}
+	gateway, err := client.Dial(ctx, client.Config{Gateways: m.cluster.Gateways, Token: m.cluster.Token})
+	if err != nil {
+		return err
+	}
+	defer gateway.Close()
+	rows, documents, line := spreadRows{source, requests}, spreadDocuments{target, gateway}, &timeline{trial: t, tool: m}
 	line.enter(warmUpPhase)
 	defer func() { m.observe = nil; t.report(line.end(err != nil)) }()
 
@@ -173,20 +182,40 @@ func (s spreadRows) add(ctx context.Context, batch *pgx.Batch, keys []int64, amo
 }
 
 // spreadDocuments is a documentStore whose updates go to all collections, in transactions.
-type spreadDocuments struct{ documentStore }
+type spreadDocuments struct {
+	documentStore
+	gateway *client.Client
+}
 
-// bump gives a writer's hot key a transaction of its own, as on PostgreSQL. In one that spans shards, so many
-// versions of a document have overflowed the stack of MongoDB 8.3.7's primaries.
+// bump sends a writer's hundreds of updates of its hot key in one transaction with others, which spans shards.
+// That goes through the gateway, since from a plain driver it crashes MongoDB 8.3.7's primaries.
 func (s spreadDocuments) bump(ctx context.Context, keys []int64) error {
 	slices.Sort(keys)
 	hot, _ := slices.BinarySearch(keys, hotKeys)
+	runs := slices.Collect(slices.Chunk(keys[:hot], gatewayOps-companions))
+	spare := min(len(keys), hot+len(runs)*companions)
+	beside, cold := keys[hot:spare], keys[spare:]
 	var group errgroup.Group
-	for _, keys := range [][]int64{keys[:hot], keys[hot:]} {
-		if len(keys) > 0 {
-			group.Go(func() error { return s.add(ctx, keys, 1) })
+	group.Go(func() (err error) {
+		for i := 0; i < len(runs) && err == nil; i++ {
+			err = s.addThroughGateway(ctx, slices.Concat(runs[i], beside[i*len(beside)/len(runs):(i+1)*len(beside)/len(runs)]))
 		}
+		return err
+	})
+	if len(cold) > 0 {
+		group.Go(func() error { return s.add(ctx, cold, 1) })
 	}
 	return group.Wait()
+}
+
+func (s spreadDocuments) addThroughGateway(ctx context.Context, keys []int64) error {
+	ops := make([]client.Op, len(keys))
+	for i, key := range keys {
+		table, key := s.data.place(key)
+		ops[i] = client.Add(table, client.Values{"balance": 1}, key)
+	}
+	_, err := s.gateway.Do(ctx, ops...)
+	return err
 }
 
 func (s spreadDocuments) transfer(ctx context.Context, keys []int64) error {

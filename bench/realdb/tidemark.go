@@ -56,6 +56,7 @@ func startTidemark(ctx context.Context, t *trial, program string) (*tidemark, er
 	}
 	m := &tidemark{trial: t, program: program, dir: dir}
 	if t.running {
+		m.cluster.Gateways, m.cluster.Token = t.gateways, os.Getenv("TIDEMARK_TOKEN")
 		return m, nil
 	}
 	if _, err := m.run(ctx, slices.Concat([]string{"up", "--dir", dir, "--source-nodes=0", "--target-shards=0", "--detach"}, t.upFlags)...); err != nil {
