@@ -3,6 +3,7 @@ package side
 import (
 	"context"
 	"sync/atomic"
+	"time"
 )
 
 // MaxTxnBytes bounds the rows that one transaction takes, and those that it returns.
@@ -61,10 +62,10 @@ func RoomFor(ctx context.Context) *Room {
 }
 
 // TurnTaker is a side whose calls fail, and are run again, where they would otherwise wait for each other.
+// Transactions that write, and that share a key even if they only read it, should gather in one call at a time. So should those that get ErrDeferred.
 type TurnTaker interface {
-	// TakesTurns reports whether a transaction that writes would conflict with other calls over a key that all of them only read.
-	// Such transactions should gather in one call at a time.
-	TakesTurns(txn Txn) bool
+	// WaitForTurn returns the longest that a prompt call which may not defer has waited for other calls, since it was last asked.
+	WaitForTurn() time.Duration
 }
 
 // Classed is a side whose transactions can wait for one another's keys. It sorts

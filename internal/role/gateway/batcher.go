@@ -14,6 +14,8 @@ const (
 	// While n batches run, the next starts n² times batchSpacing after the last, or
 	// when it is full. A call costs both its ends as much as a dozen transactions do.
 	batchSpacing = time.Millisecond
+	// A sparing queue has about sparingCalls under way however long each takes, unless they are full or some have stalled.
+	sparingCalls = 3
 )
 
 // batcher hands transactions to run, in a few batches at a time. A batch is
@@ -25,8 +27,10 @@ type batcher struct {
 	most int
 	// eager starts the next batch n times batchSpacing after the last, and not n² times.
 	eager bool
-	// patience is how long the latest batch, while it runs, keeps the next from starting.
-	patience time.Duration
+	// sparing is for a side at which more calls make each slower, and so each turn of a hot key.
+	sparing bool
+	// turns, if set, has it run one batch at a time.
+	turns *turns
 	// line, if set, is where a batch that is not full waits for its turn.
 	line *line
 	// rowBytes is the mean size of the rows that its batches have returned lately.
@@ -36,9 +40,10 @@ type batcher struct {
 	queue   []*txn
 	running int
 	backlog backlog
-	// started is when the latest batch did, and latest is its first transaction until it ends.
+	// started is when the latest batch did.
 	started time.Time
-	latest  *txn
+	// callTime is how long the last to end took, but grows no faster than by doubling.
+	callTime time.Duration
 	// turn is the next batch's, once it has joined the line.
 	turn  time.Time
 	timer *time.Timer
@@ -75,11 +80,13 @@ func (b *batcher) work(batch []*txn) {
 		for _, t := range batch {
 			ops += t.work()
 		}
+		began := time.Now()
 		served := b.run(batch)
 		b.mu.Lock()
+		b.callTime = min(time.Since(began), 2*b.callTime+batchSpacing)
 		b.backlog.remove(ops, served, time.Now())
-		if b.running--; b.latest == first {
-			b.latest = nil
+		if b.running--; b.turns != nil {
+			b.turns.ended(first)
 		}
 		batch = b.take()
 		b.startLocked()
@@ -92,8 +99,8 @@ func (b *batcher) take() []*txn {
 	if len(b.queue) == 0 || b.running == b.most || b.backlog.runningOps >= b.backlog.least {
 		return nil
 	}
-	if b.patience > 0 && b.latest != nil {
-		if wait := b.patience - time.Since(b.started); wait > 0 {
+	if b.turns != nil {
+		if wait := time.Until(b.turns.next); wait > 0 {
 			b.startAfter(wait)
 			return nil
 		}
@@ -116,7 +123,9 @@ func (b *batcher) take() []*txn {
 		b.queue = b.queue[count:]
 	}
 	b.backlog.runningOps += ops
-	b.running, b.started, b.latest, b.turn = b.running+1, now, batch[0], time.Time{}
+	if b.running, b.started, b.turn = b.running+1, now, (time.Time{}); b.turns != nil {
+		b.turns.began(batch[0])
+	}
 	return batch
 }
 
@@ -126,7 +135,11 @@ func (b *batcher) wait(now time.Time) time.Duration {
 	if !b.eager {
 		steps *= b.running
 	}
-	spacing := time.Duration(steps)*batchSpacing - now.Sub(b.started)
+	step := batchSpacing
+	if b.sparing {
+		step = max(step, b.callTime/(sparingCalls*sparingCalls*sparingCalls))
+	}
+	spacing := time.Duration(steps)*step - now.Sub(b.started)
 	if b.line == nil {
 		return spacing
 	}

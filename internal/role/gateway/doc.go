@@ -20,6 +20,8 @@
 // Transactions are batched, and each shard or storage group has queues of its own, so that one which stalls delays no
 // other. Keys that are hot or were lately locked, and PostgreSQL's tables that have just waited for a lock, get further
 // queues. A queue refuses a transaction as overloaded once it holds 1.5 s of work at the speed that it has measured.
+// MongoDB aborts a transaction that meets another's key. So there the writes of all hot keys share one call at a time,
+// which takes turns with those of the other gateways and holds up no other key.
 // With many shards, reads wait a little to share calls.
 //
 // # Memory

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"runtime"
-	"time"
 
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -13,8 +12,6 @@ const (
 	// batchesInFlight is for each queue.
 	batchesInFlight = 12
 	largeInFlight   = 3
-	// A call that takes longer than turnPatience is taken to wait for a locked row, and loses its turn.
-	turnPatience = 500 * time.Millisecond
 	// firstRowBytes is the guess at a row's size, until a queue has returned some.
 	firstRowBytes = 2 << 10
 	// With manyNodes behind it, a batch of reads is often a single read. Such
@@ -32,9 +29,8 @@ type queues struct {
 
 	classed side.Classed
 
-	// inTurn has the writes that turnTaker, if there is one, wants in one call at a time.
-	turnTaker side.TurnTaker
-	inTurn    *batcher
+	// hot is set for a side that takes turns. The writes with a hot key then go in deferredWrites, one call at a time.
+	hot *hotKeys
 
 	// slowWrites were refused once, and now wait for their rows as long as that takes.
 	slowWrites *batcher
@@ -55,21 +51,17 @@ func (b *backend) newQueues() (q queues) {
 		q.rowBytes.Store(firstRowBytes)
 		return q
 	}
-	turns := newLine(runtime.GOMAXPROCS(0))
+	line := newLine(runtime.GOMAXPROCS(0))
 	reads := func(execute executor, nodes int) *batcher {
 		reads := queue(execute)
 		if nodes >= manyNodes {
-			reads.most, reads.line = sparseReadsInFlight, turns
+			reads.most, reads.line = sparseReadsInFlight, line
 		}
 		return reads
 	}
 	held := &heldRows{execute: b.side.Execute, waits: map[side.RowID]int{}}
 	q.large, q.slowWrites = queue(b.side.Execute), queue(held.patiently)
 	q.large.most, q.large.backlog.least = largeInFlight, maxLargeAcceptedBytes/2/bytesPerOp
-	if q.turnTaker = b.side.As.TurnTaker; q.turnTaker != nil {
-		q.inTurn = queue(b.side.Execute)
-		q.inTurn.patience = turnPatience
-	}
 	q.classed = b.side.As.Classed
 	switch grouped := b.side.As.Grouped; {
 	case q.classed != nil:
@@ -87,8 +79,14 @@ func (b *backend) newQueues() (q queues) {
 			q.reads = append(q.reads, reads(b.side.Execute, grouped.Groups()))
 		}
 	default:
-		q.reads, q.writes = []*batcher{queue(deferring(b.side.Execute))}, []*batcher{queue(deferring(held.promptly))}
-		q.deferredReads, q.deferredWrites = queue(b.side.Execute), queue(held.promptly)
+		write, inTurn := held.promptly, (*turns)(nil)
+		if taker := b.side.As.TurnTaker; taker != nil {
+			q.hot, inTurn = newHotKeys(), &turns{taker: taker}
+			write = q.hot.watching(write)
+		}
+		q.reads, q.writes = []*batcher{queue(deferring(b.side.Execute))}, []*batcher{queue(deferring(write))}
+		q.deferredReads, q.deferredWrites = queue(b.side.Execute), queue(write)
+		q.writes[0].sparing, q.deferredWrites.turns = inTurn != nil, inTurn
 	}
 	return q
 }
@@ -117,9 +115,7 @@ func (q *queues) usualFor(t *txn) *batcher {
 	switch {
 	case t.writes && t.slow:
 		return q.slowWrites
-	case t.writes && q.turnTaker != nil && q.turnTaker.TakesTurns(t.ops):
-		return q.inTurn
-	case t.writes && t.deferredBy == q:
+	case t.writes && (t.deferredBy == q || q.hot != nil && q.hot.anyIn(t.ops)):
 		return q.deferredWrites
 	case t.writes:
 		return q.writes[class]

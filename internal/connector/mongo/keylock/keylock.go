@@ -25,6 +25,7 @@ package keylock
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -50,6 +51,9 @@ const (
 // ErrMissing asks for Create, outside the transaction.
 var ErrMissing = errors.New("the collections of the gateway's locks have not been found")
 
+// ErrNotTaken comes with the server's error, if that met the locks and not the application's documents.
+var ErrNotTaken = errors.New("lock the keys")
+
 var doc = call.Doc
 
 // Locks is those of one database.
@@ -73,11 +77,26 @@ func New(db *mongo.Database, sharded bool, shards int) *Locks {
 	return &Locks{db: db, sharded: sharded, shards: max(shards, 1)}
 }
 
+// Taken is the locks of one MongoDB transaction.
+type Taken struct {
+	locks *Locks
+	has   map[lockID]bool
+}
+
+type lockID struct {
+	shard int
+	hash  int64
+}
+
+// NoneTaken returns those of a transaction that has just begun.
+func (l *Locks) NoneTaken() Taken { return Taken{l, map[lockID]bool{}} }
+
 // Take locks the keys of some transactions until the context's transaction ends, unless none of them writes. It is also given the rows that they write, whole.
-func (l *Locks) Take(ctx context.Context, txns []side.Txn, written []record.Op, codecOf func(*record.Table) *mapping.Codec) error {
+func (t Taken) Take(ctx context.Context, txns []side.Txn, written []record.Op, codecOf func(*record.Table) *mapping.Codec) error {
 	if !slices.ContainsFunc(txns, side.Txn.Writes) {
 		return nil
 	}
+	l := t.locks
 	found := l.found.Load()
 	if found == nil {
 		return ErrMissing
@@ -88,8 +107,10 @@ func (l *Locks) Take(ctx context.Context, txns []side.Txn, written []record.Op, 
 			tables[op.Table] = placement.Of(op.Table, codecOf(op.Table), side.Placement{ByKey: true, Shards: len(found.places)}, l.sharded)
 		}
 		// Rows that collide have one shard key, and so one place.
-		shard := tables[op.Table].Shard(op.Key)
-		byShard[shard] = append(byShard[shard], int64(xxh3.HashSeed(name, xxh3.HashString(op.Table.Collection))))
+		id := lockID{tables[op.Table].Shard(op.Key), int64(xxh3.HashSeed(name, xxh3.HashString(op.Table.Collection)))}
+		if !t.has[id] {
+			t.has[id], byShard[id.shard] = true, append(byShard[id.shard], id.hash)
+		}
 	}
 	for _, op := range slices.Concat(txns...) {
 		lock(op, op.Key)
@@ -111,7 +132,7 @@ func (l *Locks) Take(ctx context.Context, txns []side.Txn, written []record.Op, 
 		if call.HasCode(err, call.CodeOtherCollection) {
 			return ErrMissing
 		} else if err != nil {
-			return err
+			return fmt.Errorf("%w: %w", ErrNotTaken, err)
 		}
 	}
 	return nil
@@ -120,7 +141,6 @@ func (l *Locks) Take(ctx context.Context, txns []side.Txn, written []record.Op, 
 // inAndOut inserts a document for each hash in one place, and deletes them again.
 func (l *Locks) inAndOut(ctx context.Context, name string, id *bson.Binary, place int64, hashes []int64) error {
 	slices.Sort(hashes)
-	hashes = slices.Compact(hashes)
 	locks, deletes := make([]bson.D, len(hashes)), make([]bson.D, len(hashes))
 	for i, hash := range hashes {
 		locks[i] = doc("_id", hash, "place", place)

@@ -25,11 +25,6 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// TakesTurns implements side.TurnTaker. A transaction that writes locks the keys that it reads too, and a group that meets a lock is run again.
-func (s *Server) TakesTurns(txn side.Txn) bool {
-	return slices.ContainsFunc(txn, func(op record.Op) bool { return op.Kind == record.Get })
-}
-
 // Execute runs each shard's transactions at once, and then those that span shards.
 func (s *Server) Execute(ctx context.Context, knownAttempt uint64, txns []side.Txn) []side.Outcome {
 	return s.underRights(ctx, txns, func(rights access.Rights) []side.Outcome { return s.executeBatch(ctx, knownAttempt, rights, txns) })
@@ -126,7 +121,7 @@ func (s *Server) executeGroup(ctx context.Context, c *caller, txns []side.Txn, o
 	fault, faulty := errors.AsType[*documents.Fault](err)
 	_, unknown := errors.AsType[session.UnknownCommit](err)
 	switch {
-	case len(txns) > 1 && (faulty || errors.Is(err, side.ErrHeld) && c.patience.halves()): // find the one to blame
+	case len(txns) > 1 && (faulty || c.patience.halves(err)): // find the one to blame
 		half := len(txns) / 2
 		s.executeGroup(ctx, c, txns[:half], outcomes[:half])
 		s.executeGroup(ctx, c, txns[half:], outcomes[half:])
@@ -177,7 +172,7 @@ func (s *Server) tryGroup(ctx context.Context, c *caller, txns []side.Txn, outco
 		}
 	}
 	var st *store.State
-	g, unlessHeld := new(Group), c.patience.watch(ctx)
+	g, unlessHeld := new(Group), s.watchConflicts(ctx, &c.patience)
 	defer func() { _ = c.room.Take(g.returnedBytes) }() // The group has kept within it.
 	return s.WithTicket(ctx, store.Ticketed{
 		Purpose: store.ForApplication, Scope: store.Scope{Lists: true}, Shard: &c.shard,
@@ -299,22 +294,29 @@ func (g *Group) Execute(ctx context.Context, txns []side.Txn, outcomes []side.Ou
 			admitted = append(admitted, txn)
 		}
 	}
+	locks := g.side.Locks.NoneTaken()
+	// A group that must win its turn locks before it reads. A try that fails then costs little, and a large group is not always beaten by smaller ones.
+	if !side.MayDefer(ctx) {
+		if err := locks.Take(ctx, admitted, nil, g.side.codecOf); err != nil {
+			return err
+		}
+	}
 	if err := g.read(ctx, txns, outcomes); err != nil {
 		return err
 	}
-	if err := g.readFamilies(ctx, admitted); err != nil {
+	relinks, err := g.readFamilies(ctx, admitted)
+	if err == nil {
+		err = g.rehearse(ctx, admitted, relinks)
+	}
+	if err != nil {
 		return err
 	}
-	if err := g.readClaims(ctx, admitted); err != nil {
-		return err
-	}
-	g.askSource(ctx, admitted)
 	locked := append(slices.Clip(admitted), g.rootsOf(admitted))
 	refusal := g.runAll(txns, outcomes, settling)
 	if err := g.book.Write(&g.writes); err != nil {
 		return err
 	}
-	if err := g.side.Locks.Take(ctx, locked, g.written, g.side.codecOf); err != nil {
+	if err := locks.Take(ctx, locked, g.written, g.side.codecOf); err != nil {
 		return err
 	}
 	// Either error undoes the writes.

@@ -2,7 +2,6 @@ package serve
 
 import (
 	"context"
-	"maps"
 	"math"
 	"slices"
 
@@ -41,10 +40,10 @@ func (f families) adopt(child memberRow, row record.Row) (parent memberRow) {
 	return parent
 }
 
-// readFamilies reads the families of the transactions' rows, and of the parents that those may get.
-func (g *Group) readFamilies(ctx context.Context, txns []side.Txn) error {
+// readFamilies reads the families of the transactions' rows, and of the parents that those name.
+// It reports whether a link is set in part, or added to. Only a rehearsal finds such a parent.
+func (g *Group) readFamilies(ctx context.Context, txns []side.Txn) (relinks bool, _ error) {
 	var wanted []memberRow
-	relinks := false
 	for _, op := range slices.Concat(txns...) {
 		m := op.Table.Member
 		if m == nil {
@@ -59,19 +58,7 @@ func (g *Group) readFamilies(ctx context.Context, txns []side.Txn) error {
 			relinks = true
 		}
 	}
-	for len(wanted) > 0 {
-		if err := g.seek(ctx, wanted); err != nil || !relinks {
-			return err
-		}
-		// A link that is set in part, or added to, is known only once its old row is.
-		rehearsal := *g
-		rehearsal.stored = maps.Clone(g.stored)
-		for _, txn := range txns {
-			_, _ = rehearsal.run(txn) // The run that counts meets the same errors.
-		}
-		wanted = rehearsal.unsought
-	}
-	return nil
+	return relinks, g.seek(ctx, wanted)
 }
 
 // seek reads the documents that hold some rows: by _id where a key leads to the root's, and otherwise by an index, on every shard.

@@ -23,6 +23,8 @@ type Server struct {
 	refusing atomic.Bool
 	// hushed says that a group has found the write block being set.
 	hushed atomic.Bool
+	// waitForTurn is what WaitForTurn will return.
+	waitForTurn atomic.Int64
 }
 
 // New returns the Server of a database.

@@ -1,0 +1,37 @@
+# Hot keys choked the gateway on MongoDB
+
+**Found by** the tester of the limits (a model).
+
+**How it showed.** Of 1,600 single `add`s a second, 30% of them on ten rows, two gateways refused 41% to 82% once MongoDB was live. The other keys waited 6 to 9 s. With no hot key all were served.
+
+**Cause.** Each gateway ran up to twelve groups at once, and nearly each had a hot row. They aborted each other, and the other rows with them. After half a second a group was taken to wait for a held row and was halved, which made more groups.
+[Only transactions with a `get` took turns](payments-starved-over-a-shared-read.md).
+
+**Fix.**
+
+1. A key is hot once two transactions that write name it at the same time, and stays so for 10 to 20 s. Their writes go in one call at a time, apart from all others. That replaces the rule for `get`. A group that loses eight times to other groups' locks joins them, which covers what a gateway cannot see: a parent, or a key that is hot only across gateways.
+2. Such a call takes its locks before it reads. A lost try is then cheap, and a large group is not always beaten by small ones.
+3. A conflict over a lock is told from one over a document. It is waited out for 1.5 s, and never makes a row count as held.
+4. After its turn a gateway rests for three quarters of the time that the turn took to come. MongoDB keeps no line, so this stands in for one.
+5. The other keys' calls are spaced by how long a call takes, so that about three are under way. On a saturated server twelve from each gateway made every turn take over a second.
+
+**What each gained.** 320 clients made 8,000 adds on a replica set. These are single runs on 8 cores under a load of 50 to 140 from other work, so only the counts mean much.
+
+| | Aborted, 2 gateways | Refused | Aborted, 8 gateways | Refused |
+|---|---|---|---|---|
+| Before | 5,800 | 290 | 6,391 | 2,496 |
+| 1 to 3 | 289 | 0 | 2,986 | 411 |
+| With 4 | 136 | 0 | 1,806 | 410 |
+| With 5 | 128 | 0 | 890 | 0 |
+
+The guess that 4 would end the refusals was wrong. They came from the length of a turn, and not from bad luck.
+
+**Options that were not built.**
+
+- *One owner for each hot key,* to which the other gateways pass its writes. No turns would be needed. But gateways do not know each other, and a second hop is another way to `outcome_unknown`.
+- *Hot by frequency.* A client that works on its own account as fast as it can would count, though it meets nobody.
+- *A queue for each hot key.* That is a transaction for each key and turn, and a transfer between two has no place.
+
+**Tests.** `TestWritesOfHotKeysAbortFewTransactions` counts aborts through two gateways and eight, and checks that each add was made once. `TestWritesOfAHotKeyShareNoCallWithOthers` and `TestGroupThatMeetsAnotherGatewaysLockTakesNoRowForHeld` have the parts. `realdb hot-keys` has the rates and delays.
+
+**Cost.** A write of a hot key waits for the other gateways' turns. All hot keys share one line, so a row that a driver holds delays the others for up to 1.5 s until it is known, and a stalled gateway's locks for up to 2 s.
