@@ -1,6 +1,6 @@
 # A restore after `finish` undid what had come before it
 
-**Found by** the tester of the operator's tools (a model). The source's case was found by looking for the same mistake.
+**Found by** the tester of the operator's tools (a model). The source's case was found by looking for the same mistake, and by a second tester (a model).
 
 **How it showed.** MongoDB was put back to between the cutover and `finish`. The collection of a table that had left was open again beside PostgreSQL's table, and took writes that nobody would see. No gateway gave a number any more, since the sequence was closed and its counter did not know. `accept-loss` mended neither. A restored PostgreSQL had its tables closed again, but not its sequences.
 

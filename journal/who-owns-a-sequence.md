@@ -21,4 +21,4 @@ A sequence that Tidemark may not close no longer gets a counter beside it. If a 
 
 **Cost.** An open sequence's numbers need PostgreSQL, to which a gateway connects for each block. If that is gone, the operator must say where the counter goes on.
 
-**What is left.** `finish --accept-unchecked` takes the operator's word that a silent source is gone. If SQL can still reach it, both give the same numbers until Tidemark does. The counter now passes the sequence at that point, which `TestACounterPassesWhatAnAbsentSourceHasGiven` shows. To give no number until the source is closed would leave no way to finish without one.
+**What is left.** After `finish --accept-unchecked` without the source, a sequence that both a gateway and SQL draw from can repeat a number until the source is back. The manual rules that use out. The counter then passes the sequence, which `TestACounterPassesWhatAnAbsentSourceHasGiven` shows.

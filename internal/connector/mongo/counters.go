@@ -27,6 +27,7 @@ type counter struct {
 	SharedWith string     `bson:"sharedWith,omitempty"`
 	Beside     string     `bson:"-"`
 	Grant      string     `bson:"-"`
+	Tied       bool       `bson:"-"`
 	Drawn      *int64     `bson:"-"`
 	Spare      []side.Run `bson:"-"`
 	Given      int64      `bson:"given"`

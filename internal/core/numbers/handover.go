@@ -37,7 +37,7 @@ func (k Keeper) Fates(ctx context.Context) (fates []Fate, _ error) {
 	counters := byName(stored)
 	for _, s := range sequences {
 		c := counters[s.Sequence]
-		if k.own(c) {
+		if k.own(c) || k.leftAlone(c, s) {
 			continue
 		}
 		needed, err := k.drawnFrom(ctx, s.Sequence, c)
@@ -64,12 +64,17 @@ func (k Keeper) drawnFrom(ctx context.Context, sequence string, c side.Counter) 
 }
 
 // HandOver has the counters of the sequences that go count by themselves. One that fails holds up no other, and is drawn from as before.
-// Without a Source, all those go that have been set since the cutover and are not shared.
+// Without a Source, only those go that a gateway has drawn from. Nothing says how far the others have come.
 func (k Keeper) HandOver(ctx context.Context) error {
 	if k.Source == nil {
 		counters, err := k.Target.Counters(ctx)
 		counters = slices.DeleteFunc(counters, func(c side.Counter) bool { return !k.current(c) || c.SharedWith != "" })
-		return cmp.Or(err, each(counters, func(c side.Counter) error { return k.settle(ctx, c) }))
+		return cmp.Or(err, each(counters, func(c side.Counter) error {
+			if needed, err := k.drawnFrom(ctx, c.Sequence, c); !needed || err != nil {
+				return err
+			}
+			return k.settle(ctx, c)
+		}))
 	}
 	fates, err := k.Fates(ctx)
 	return cmp.Or(err, each(fates, func(f Fate) error {

@@ -72,12 +72,46 @@ func TestASequenceThatTheSourceMayNeedStaysOpenAndServesTheGateways(t *testing.T
 
 func TestACounterPassesWhatAnAbsentSourceHasGiven(t *testing.T) {
 	s := newSides(0, 1, math.MaxInt64)
-	must(t, s.keeper(1).Set(t.Context()))
+	next(t, s.keeper(1), 1)
 	must(t, s.alone(1).HandOver(t.Context()))
-	s.sequence.Last = 50
+	s.sequence.Last = 5000
 	byWitness := Keeper{Migration: "m", Source: s, Witness: s.witness}
 	must(t, byWitness.CloseAgain(t.Context()))
-	if given := next(t, s.ended(), 1)[0]; !s.closed || given <= 50 {
+	if given := next(t, s.ended(), 1)[0]; !s.closed || given <= 5000 {
 		t.Errorf("closed is %t, and the counter gave %d", s.closed, given)
+	}
+}
+
+func TestFinishWithoutTheSourceGuessesNoSequencesPlace(t *testing.T) {
+	s := newSides(100, 1, math.MaxInt64)
+	must(t, s.keeper(1).Set(t.Context()))
+	s.sequence.Last, s.sourceDown = 150, true
+	must(t, s.alone(1).HandOver(t.Context()))
+	if drawn, err := dispenser(t, s.ended()).Next(t.Context(), "s", 1); err == nil {
+		t.Errorf("the source has given up to 150, and the counter gave %v", drawn)
+	}
+	s.sourceDown = false
+	must(t, s.keeper(1).CloseAgain(t.Context()))
+	must(t, s.keeper(1).HandOver(t.Context()))
+	if given := next(t, s.ended(), 1)[0]; s.closed || given != 151 {
+		t.Errorf("once the source is back, closed is %t and the next number %d", s.closed, given)
+	}
+}
+
+func TestALaterWaveLeavesAloneACounterThatItsTablesDoNotUse(t *testing.T) {
+	for _, tied := range []bool{false, true} {
+		s := newSides(100, 1, 999_999)
+		s.sequence.Cycles = true
+		s.finish(t)
+		next(t, s.ended(), 5000)
+		want, later := s.stored.Last, s.keeper(1)
+		if later.Migration, s.sequence.Tied = "later", tied; tied { // The table has been reopened, and moves again.
+			want = s.sequence.Last
+		}
+		must(t, later.Set(t.Context()))
+		must(t, later.HandOver(t.Context()))
+		if s.stored.Last != want {
+			t.Errorf("tied %t: the counter is at %d, want %d", tied, s.stored.Last, want)
+		}
 	}
 }

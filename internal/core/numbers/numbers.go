@@ -108,6 +108,11 @@ func (k Keeper) own(c side.Counter) bool {
 	return c.FinishedBy != "" && (k.Source == nil || k.Waves != nil || c.FinishedBy == k.Migration)
 }
 
+// leftAlone reports whether an earlier wave has handed over a sequence that is still open, and for which this one has no use.
+func (k Keeper) leftAlone(c, sequence side.Counter) bool {
+	return c.FinishedBy != "" && !k.current(c) && !sequence.Tied
+}
+
 // join returns a counter with what the source has said of its sequence, and those of the source's spare numbers that may be given.
 func (k Keeper) join(c, source side.Counter) (_ side.Counter, runs []side.Run) {
 	binding := k.binding(c)

@@ -184,7 +184,12 @@ func TestNoNumberIsGivenTwiceThoughDispensersMissSwitchesAndSwapsFail(t *testing
 			dispensers = append(dispensers, dispenser(t, s.keeper(epoch)), dispenser(t, s.keeper(epoch)))
 			var all sync.WaitGroup
 			all.Go(func() { _ = s.keeper(epoch).Set(t.Context()) })
-			if epoch == 19 {
+			if epoch == 19 { // Only one that a gateway has drawn from is sure to be handed over.
+				insist(func() error {
+					drawn, err := dispenser(t, s.keeper(epoch)).Next(t.Context(), "s", 1)
+					note(drawn)
+					return err
+				})
 				all.Go(func() { insist(func() error { return s.keeper(epoch).HandOver(t.Context()) }) })
 			}
 			for _, d := range dispensers {
@@ -203,8 +208,7 @@ func TestNoNumberIsGivenTwiceThoughDispensersMissSwitchesAndSwapsFail(t *testing
 
 func TestASequenceThatNobodyDrawsFromLosesNoNumber(t *testing.T) {
 	s := newSides(40, 2, 1000)
-	must(t, s.keeper(1).Set(t.Context()))
-	must(t, s.alone(1).HandOver(t.Context()))
+	s.finish(t)
 	if drawn := next(t, s.alone(0), 2); s.sequence.Last != 40 || !slices.Equal(drawn, []int64{42, 44}) {
 		t.Errorf("the sequence is at %d, and the counter gave %v", s.sequence.Last, drawn)
 	}
@@ -212,7 +216,7 @@ func TestASequenceThatNobodyDrawsFromLosesNoNumber(t *testing.T) {
 
 func TestFinishWithoutTheSourceLeavesOutACounterFromAnEarlierCutover(t *testing.T) {
 	s := newSides(0, 1, 1000)
-	must(t, s.keeper(1).Set(t.Context()))
+	next(t, s.keeper(1), 1)
 	must(t, s.alone(3).HandOver(t.Context()))
 	if drawn, err := dispenser(t, s.alone(0)).Next(t.Context(), "s", 1); !errors.Is(err, side.ErrNoSequence) {
 		t.Errorf("got %v, %v", drawn, err)
@@ -308,7 +312,8 @@ func TestFinishLeavesOpenASequenceThatOnlyTheSourceDrawsFrom(t *testing.T) {
 			next(t, s.keeper(1), 1)
 			s.stored = backup
 		}, false},
-		"the source, after a finish without it": {func(s *sides) {
+		"a gateway, and the source after a finish without it": {func(s *sides) {
+			next(t, s.keeper(1), 1)
 			must(t, s.alone(1).HandOver(t.Context()))
 			s.sequence.Last++
 			must(t, s.keeper(1).CloseAgain(t.Context()))

@@ -19,7 +19,7 @@ func (k Keeper) Set(ctx context.Context) error {
 		}
 		counters := byName(stored)
 		for _, sequence := range sequences {
-			if c := counters[sequence.Sequence]; !k.current(c) {
+			if c := counters[sequence.Sequence]; !k.current(c) && !k.leftAlone(c, sequence) {
 				next, _ := k.join(c, sequence)
 				was, now = append(was, c), append(now, next)
 			}

@@ -23,6 +23,8 @@ type Counter struct {
 	SharedWith string
 	// Beside names any table that stays there, other than a schema tool's. Grant is a statement without which the sequence cannot be closed. Neither is stored.
 	Beside, Grant string
+	// Tied says that one of the migration's own tables owns it or has it as a default. It is not stored.
+	Tied bool
 	// Drawn is where an open sequence itself stands. Last may be further, by numbers that replay has brought. It is never stored.
 	Drawn *int64
 	// Spare is what a Draw has taken. It is never stored, or a restore would bring it back.

@@ -52,7 +52,8 @@ func (s Session) Finish(ctx context.Context, request api.FinishRequest) error {
 	}
 	done := "Finished. The target is live, and the source stays closed."
 	if report.SourceLeft {
-		done = "Finished. The target is live. The source could not be cleaned up, so it still keeps its log; until the next start, the cluster does that if it comes back."
+		done = "Finished. The target is live. The source could not be cleaned up, so it still keeps its log; until the next start, the cluster does that if it comes back. " +
+			"A sequence that no gateway has drawn from since the cutover needs the source, or a counter that you set as docs/application.md#numbers shows."
 	}
 	return s.Done(done + remarks(report))
 }

@@ -171,7 +171,7 @@ func (g *gateway) visit(config side.Config) func(context.Context, func(side.Side
 	return func(ctx context.Context, call func(side.Side) error) error {
 		s, err := g.Open(ctx, g.witnesses.Consulting(g.locate(config), g.trade))
 		if err != nil {
-			return fmt.Errorf("the sequence has no counter of its own, and the source does not open: %w", err)
+			return fmt.Errorf("the sequence is the source's, which does not open (if it is gone for good, set the counter as docs/application.md#numbers shows): %w", err)
 		}
 		defer s.Close()
 		if s.As.Noter == nil {

@@ -56,7 +56,7 @@ const usableSequences = `
 	), triggered AS MATERIALIZED (
 		SELECT name, ` + routineWords + ` AS words FROM called JOIN pg_catalog.pg_proc p ON p.oid = routine
 	)
-	SELECT seqrelid, seqrelid::regclass::text, own.name, seqincrement, last, seqcycle, coalesce(closed[1], ''), closed[2]::int8, earlier,
+	SELECT seqrelid, seqrelid::regclass::text, own.name, seqincrement, last, seqcycle, coalesce(closed[1], ''), closed[2]::int8, tied, earlier,
 		CASE WHEN closable THEN '' WHEN pg_has_role(relowner, 'USAGE') THEN format('GRANT UPDATE ON %s TO %I', seqrelid::regclass, current_user)
 		     ELSE format('GRANT %s TO %I', relowner::regrole, current_user) END,
 		CASE WHEN $6 THEN coalesce((TABLE beside), '') ELSE '' END, CASE WHEN NOT $6 THEN '' ELSE coalesce(
@@ -76,7 +76,7 @@ const usableSequences = `
 		             UNION ALL SELECT refobjid FROM pg_catalog.pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, seqrelid, 'i')) AS users
 		WHERE $3 IN ('', own.name) OFFSET 0) AS ties, LATERAL (
 		SELECT EXISTS (SELECT FROM unnest(owners || users) AS t WHERE t IN (TABLE planned)) AS tied,
-		       NOT seqcycle AND EXISTS (SELECT FROM unnest(owners || users) AS t WHERE t IN (TABLE moved)) AS earlier) AS plan
+		       EXISTS (SELECT FROM unnest(owners || users) AS t WHERE t IN (TABLE moved)) AS earlier) AS plan
 	WHERE $3 IN ('', own.name) AND relpersistence <> 't' AND NOT relnamespace::regnamespace::text ^@ '_tidemark' AND has_schema_privilege(relnamespace, 'USAGE')
 	  AND has_sequence_privilege(seqrelid, 'SELECT') AND has_sequence_privilege(seqrelid, 'USAGE, UPDATE') AND (tied OR earlier OR owners = '{}')
 	  AND CASE WHEN closed[1] <> $5 AND ($5 <> '' OR $3 = '') THEN pg_sequence_last_value(seqrelid) IS DISTINCT FROM last ELSE true END`
@@ -131,7 +131,7 @@ func (s *Reader) sequences(ctx context.Context, name string, sharers bool) ([]se
 	schemas, tables := catalog.SplitNames(record.Names(record.Apart(s.Config.Tables)))
 	rows, _ := s.Pools.Control.Query(ctx, usableSequences, schemas, tables, name, spec.ToolTableNames(), s.Config.Migration, sharers)
 	found, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (q sequence, err error) {
-		err = row.Scan(&q.oid, &q.sql, &q.Sequence, &q.Step, &q.End, &q.Cycles, &q.FinishedBy, &q.closedAt, &q.earlier, &q.Grant, &q.Beside, &q.SharedWith)
+		err = row.Scan(&q.oid, &q.sql, &q.Sequence, &q.Step, &q.End, &q.Cycles, &q.FinishedBy, &q.closedAt, &q.Tied, &q.earlier, &q.Grant, &q.Beside, &q.SharedWith)
 		return q, err
 	})
 	if err != nil || len(found) == 0 {
