@@ -2,10 +2,12 @@ package realdb
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
@@ -100,7 +102,9 @@ func TestRestoreAfterFinishIsReconciled(t *testing.T) {
 		t.Error("accept-loss has opened the table that left")
 	}
 	// The source is gone with a sequence that was left open, and the operator says where it goes on.
-	m.did(m.app.Collection("_tidemark.numbers").UpdateByID(t.Context(), "quiet_id_seq", bson.M{"$set": bson.M{"last": int64(700), "finishedBy": "operator"}}))
+	counters, byHand := m.app.Collection("_tidemark.numbers"), bson.M{"last": int64(700), "step": int64(1), "end": int64(math.MaxInt32), "finishedBy": "operator", "revision": int64(1)}
+	m.did(counters.DeleteOne(t.Context(), bson.M{"_id": "quiet_id_seq"}))
+	m.did(counters.UpdateByID(t.Context(), "quiet_id_seq", bson.M{"$set": byHand}, options.UpdateOne().SetUpsert(true)))
 	if first := drawNumbers(t, dial(t, m.cli, 0), "quiet", 1)[0]; first != 701 {
 		t.Errorf("the operator's counter gave %d", first)
 	}
