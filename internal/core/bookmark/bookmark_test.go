@@ -24,6 +24,10 @@ func (r *restless) Bookmark(context.Context, uint64) (uint64, error)           {
 func (r *restless) Release(side.Position)                                      {}
 func (r *restless) Close()                                                     {}
 
+func (r *restless) ReadKept(_ context.Context, read func() error) (side.Positions, error) {
+	return nil, read()
+}
+
 func (r *restless) MoveBookmark(context.Context, uint64, uint64) (bool, error) {
 	r.moves.Add(1)
 	return true, nil

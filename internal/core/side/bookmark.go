@@ -15,6 +15,17 @@ type Bookmarker interface {
 	Bookmark(ctx context.Context, read uint64) (uint64, error)
 	// MoveBookmark raises it. It reports false if some part is short of from.
 	MoveBookmark(ctx context.Context, from, to uint64) (bool, error)
+	// ReadKept calls read. Unless that fails, it returns once no failover can undo what was read, with any watermark that it took for that.
+	ReadKept(ctx context.Context, read func() error) (Positions, error)
+}
+
+// ReadKept is Bookmarker.ReadKept for any side. Scans and lookups that have a watermark need none.
+func (s Side) ReadKept(ctx context.Context, read func() error) error {
+	if s.As.Bookmarker == nil {
+		return read()
+	}
+	_, err := s.As.Bookmarker.ReadKept(ctx, read)
+	return err
 }
 
 // RollCaller is a side that can have parts in which it keeps no cursor and no bookmark.

@@ -89,3 +89,8 @@ func (s *Reader) MoveBookmark(ctx context.Context, from, to uint64) (bool, error
 	}
 	return err == nil, err
 }
+
+// ReadKept implements side.Bookmarker. A read that must outlast an election asks for a majority by itself.
+func (s *Reader) ReadKept(_ context.Context, read func() error) (side.Positions, error) {
+	return nil, read()
+}

@@ -143,3 +143,7 @@ func (t directTarget) EditLive(ctx context.Context, _ *record.Table, _ []side.Ed
 func (directTarget) MayBeNew(context.Context, *record.Table, []record.Key) ([]record.Key, error) {
 	return nil, side.ErrAgesUnknown
 }
+
+func (d direct) ReadKept(_ context.Context, read func() error) (side.Positions, error) {
+	return nil, read()
+}

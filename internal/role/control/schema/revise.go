@@ -38,16 +38,8 @@ func (f *Follower) reviseBy(ctx context.Context, now schedule.Situation, decide 
 	if !now.Sides.Matches(f.term.Latest().State) { // it waited for another revision, which has closed these sides
 		return migration.ErrOvertaken
 	}
-	var s catalog
-	err := retry.Quick.Times(ctx, readTries, func() (err error) {
-		s, err = readCatalog(ctx, now)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	r, err := decide(now, s)
-	if err != nil || len(r.Names()) == 0 && !r.Restart {
+	r, err := decideOnCatalog(ctx, now, decide)
+	if err != nil || changesNothing(r) {
 		return err
 	}
 	if len(r.Define) > 0 { // A new plan must not be made from one that the record has gone back to.
@@ -99,6 +91,30 @@ func (f *Follower) reviseBy(ctx context.Context, now schedule.Situation, decide 
 		}
 	}
 	return store(migration.Revised{Revision: r, Generation: now.State.Generation, Plan: revised, Heads: heads, Bookmark: bookmark, SchemaMark: schemaMark, Moves: fieldMoves(now, r)})
+}
+
+func changesNothing(r migration.Revision) bool { return len(r.Names()) == 0 && !r.Restart }
+
+var errNothingToFollow = errors.New("there is nothing to follow")
+
+// decideOnCatalog returns a revision that changes something only once no failover of the source can undo the schema that called for it.
+func decideOnCatalog(ctx context.Context, now schedule.Situation, decide func(schedule.Situation, catalog) (migration.Revision, error)) (r migration.Revision, refusal error) {
+	err := retry.Quick.Times(ctx, readTries, func() error {
+		err := now.Sides.Source.ReadKept(ctx, func() error {
+			s, err := readCatalog(ctx, now)
+			if err != nil {
+				return err
+			} else if r, refusal = decide(now, s); refusal != nil || changesNothing(r) {
+				return errNothingToFollow
+			}
+			return nil
+		})
+		if errors.Is(err, errNothingToFollow) {
+			return nil
+		}
+		return err
+	})
+	return r, cmp.Or(err, refusal)
 }
 
 // reshape prepares both sides for the new definitions, and returns the plan
