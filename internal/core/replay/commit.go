@@ -124,8 +124,11 @@ func tablesOf(changes []side.Change) string {
 // landed fails unless the cursors have moved because of an earlier try, whose answer was lost.
 func landed(ctx context.Context, lanes []*lane, moves []side.Move, triedBefore bool) error {
 	for i, l := range lanes {
+		// A failover may take back a cursor that the lane has only found stored. Nothing rests on that one.
+		found := l.cursor
+		l.cursor = l.feed.Cursors()[l.number]
 		stored, err := l.stored(ctx)
-		if err != nil {
+		if l.cursor = found; err != nil {
 			return err
 		}
 		if !triedBefore || stored != moves[i].To {

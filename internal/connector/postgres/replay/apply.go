@@ -37,7 +37,17 @@ func (s *Receiver) SetCursors(ctx context.Context, _ int, cursors side.Cursors) 
 }
 
 // Apply implements side.Receiver. A row that exists is updated, since the database's other subscribers see what replay does.
-func (s *Receiver) Apply(ctx context.Context, batch side.Batch) error {
+// It returns only once a failover would keep the cursors, which may be those of an earlier try. So no lane knows of one that goes back.
+func (s *Receiver) Apply(ctx context.Context, batch side.Batch) (verdict error) {
+	err := s.WriteKept(ctx, func() bool {
+		verdict = s.applyByTheRules(ctx, batch)
+		return verdict == nil || errors.Is(verdict, side.ErrCursorMoved)
+	})
+	return cmp.Or(err, verdict)
+}
+
+// applyByTheRules tries again while the tables' rules change under it.
+func (s *Receiver) applyByTheRules(ctx context.Context, batch side.Batch) error {
 	s.FollowClients(ctx, s.Pools.Replay)
 	for unconfined := 0; ; {
 		err := s.applyFamilies(ctx, batch)

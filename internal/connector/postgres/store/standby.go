@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -111,7 +112,21 @@ const (
 	decodingCost = "about 8% of a core for each 1,000 commits a second"
 )
 
-// ReadKept calls read. Unless that fails, it returns the high watermark once no failover can undo what was read.
+// WriteKept calls write. If the server has failover standbys and write reports that something may be stored, it then waits until those have it.
+func (s *Store) WriteKept(ctx context.Context, write func() (stored bool)) error {
+	term, err := primary.Term(ctx, s.Pools.Replay)
+	if err != nil || !write() {
+		return err
+	}
+	var heirs string
+	err = s.Pools.Replay.QueryRow(ctx, "SELECT pg_catalog.concat(pg_catalog.current_setting('synchronized_standby_slots', true))").Scan(&heirs)
+	if err == nil && heirs != "" {
+		_, err = wal.Kept(ctx, term, s.Pools.Read)
+	}
+	return cmp.Or(err, context.Cause(term))
+}
+
+// ReadKept implements side.Bookmarker, and always takes a watermark.
 // It uses a connection of the reads, which may be many and must not hold up a switch.
 func (s *Store) ReadKept(ctx context.Context, read func() error) (side.Positions, error) {
 	term, err := primary.Term(ctx, s.Pools.Read)
