@@ -9,13 +9,13 @@
 
 **Fix.**
 
-1. A key is hot once two transactions that write name it at the same time, and stays so for 10 to 20 s. Their writes go in one call at a time, apart from all others. That replaces the rule for `get`. A group that loses eight times to other groups' locks joins them, which covers what a gateway cannot see: a parent, or a key that is hot only across gateways.
+1. A key is hot if, twice in the last 10 to 20 s, two transactions that write have named it at the same time. Its writes, and any write of a key that is under way, go in one call at a time, apart from all others. That replaces the rule for `get`. A group that loses eight times to other groups' locks joins them, which covers what a gateway cannot see: a parent, or a key that is hot only across gateways.
 2. Such a call takes its locks before it reads. A lost try is then cheap, and a large group is not always beaten by small ones.
 3. A conflict over a lock is told from one over a document. It is waited out for 1.5 s, and never makes a row count as held.
 4. After its turn a gateway rests for three quarters of the time that the turn took to come. MongoDB keeps no line, so this stands in for one.
 5. The other keys' calls are spaced by how long a call takes, so that about three are under way. On a saturated server twelve from each gateway made every turn take over a second.
 
-**What each gained.** 320 clients made 8,000 adds on a replica set. These are single runs on 8 cores under a load of 50 to 140 from other work, so only the counts mean much.
+**What each gained.** 320 clients made 8,000 adds on a replica set. These are single runs on 8 cores under a load of 50 to 140 from other work, so only the counts mean much. One meeting then made a key hot.
 
 | | Aborted, 2 gateways | Refused | Aborted, 8 gateways | Refused |
 |---|---|---|---|---|

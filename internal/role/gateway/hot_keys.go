@@ -11,8 +11,11 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// A key stays hot for one to two hotTimes.
-const hotTime = 10 * time.Second
+// A key is hot if it has met itself so often in the last one to two hotTimes. Under load, any key does so once by chance.
+const (
+	hotMeetings = 2
+	hotTime     = 10 * time.Second
+)
 
 // hotKeys finds the keys that several transactions which write have lately named at once. It knows them by their hashes.
 type hotKeys struct {
@@ -21,13 +24,13 @@ type hotKeys struct {
 	mu sync.Mutex
 	// open counts the transactions that the side has.
 	open map[uint64]int
-	// now has the keys that were found since turned, and before those of the hotTime until then.
-	now, before map[uint64]bool
+	// now counts each key's meetings since turned, and before those of the hotTime until then.
+	now, before map[uint64]int
 	turned      time.Time
 }
 
 func newHotKeys() *hotKeys {
-	return &hotKeys{seed: maphash.MakeSeed(), open: map[uint64]int{}, now: map[uint64]bool{}, turned: time.Now()}
+	return &hotKeys{seed: maphash.MakeSeed(), open: map[uint64]int{}, now: map[uint64]int{}, turned: time.Now()}
 }
 
 // appendKeys appends each of a transaction's keys once. An embedded row goes by its parent, if the op names that.
@@ -49,22 +52,16 @@ func (h *hotKeys) appendKeys(keys []uint64, txn side.Txn) []uint64 {
 }
 
 // anyIn reports whether a transaction has a key that is hot, or that the side is busy with.
-func (h *hotKeys) anyIn(txn side.Txn) (found bool) {
+func (h *hotKeys) anyIn(txn side.Txn) bool {
 	keys := h.appendKeys(make([]uint64, 0, 8), txn)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if age := time.Since(h.turned); age > hotTime {
-		if h.before, h.now, h.turned = h.now, map[uint64]bool{}, time.Now(); age > 2*hotTime {
+		if h.before, h.now, h.turned = h.now, map[uint64]int{}, time.Now(); age > 2*hotTime {
 			h.before = nil
 		}
 	}
-	for _, key := range keys {
-		if h.open[key] > 0 {
-			h.now[key] = true
-		}
-		found = found || h.now[key] || h.before[key]
-	}
-	return found
+	return slices.ContainsFunc(keys, func(key uint64) bool { return h.open[key] > 0 || h.now[key]+h.before[key] >= hotMeetings })
 }
 
 // watching returns an executor whose keys are open during each call.
@@ -86,8 +83,8 @@ func (h *hotKeys) count(keys []uint64, step int) {
 	for _, key := range keys {
 		if h.open[key] += step; h.open[key] == 0 {
 			delete(h.open, key)
-		} else if h.open[key] > 1 {
-			h.now[key] = true
+		} else if step > 0 && h.open[key] > 1 {
+			h.now[key]++
 		}
 	}
 }
