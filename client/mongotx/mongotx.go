@@ -1,16 +1,17 @@
-// Package mongotx runs MongoDB transactions that neither wait for a frozen server
-// nor leave their locks behind. None of it is particular to Tidemark.
+// Package mongotx runs MongoDB transactions that neither wait for a frozen server, nor leave
+// their locks behind, nor read an old snapshot. None of it is particular to Tidemark.
 //
-// The driver's WithTransaction does both: its commit and its abort ignore the caller's
-// deadline, and a transaction that loses a server keeps its other shards' locks for a minute.
+// The driver's WithTransaction does all three: its commit and its abort ignore the caller's
+// deadline, a transaction that loses a server keeps its other shards' locks for a minute,
+// and a router's snapshot may lack what another router has acknowledged.
 package mongotx
 
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
-	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 	"go.mongodb.org/mongo-driver/v2/mongo/writeconcern"
@@ -31,9 +32,36 @@ func Settings(url string) *options.ClientOptions {
 }
 
 // Run makes one try at a transaction, and returns by the deadline of ctx.
-// The collection everywhere must have documents on each shard that work writes to.
+// The collection everywhere must have documents on each shard that work uses.
 func Run(ctx context.Context, everywhere *mongo.Collection, work func(context.Context) error, settings ...options.Lister[options.TransactionOptions]) error {
-	session, err := everywhere.Database().Client().StartSession()
+	return Try{Uses: []*mongo.Collection{everywhere}}.Run(ctx, work, settings...)
+}
+
+// Try is one at a transaction whose collections may be on different shards.
+type Try struct {
+	// Uses has at least one. If the settings ask for a snapshot, that holds all that has been acknowledged in them.
+	Uses []*mongo.Collection
+	// Locks has any others that the work writes to.
+	Locks []*mongo.Collection
+	// Limit, if set, is how long the steps before and after the work may each take.
+	Limit time.Duration
+}
+
+func (t Try) step(ctx context.Context, step func(context.Context) error) error {
+	if t.Limit == 0 {
+		return step(ctx)
+	}
+	return within(ctx, t.Limit, step)
+}
+
+// Run returns by the deadline of ctx.
+func (t Try) Run(ctx context.Context, work func(context.Context) error, settings ...options.Lister[options.TransactionOptions]) error {
+	if wantsSnapshot(settings) {
+		if err := t.step(ctx, func(ctx context.Context) error { return catchUp(ctx, t.Uses) }); err != nil {
+			return err
+		}
+	}
+	session, err := t.Uses[0].Database().Client().StartSession()
 	if err != nil {
 		return err
 	}
@@ -43,18 +71,18 @@ func Run(ctx context.Context, everywhere *mongo.Collection, work func(context.Co
 	}
 	commitSent := err == nil
 	if commitSent {
-		err = session.CommitTransaction(ctx)
+		err = t.step(ctx, session.CommitTransaction)
 	}
 	if err == nil {
 		session.EndSession(ctx)
 	} else {
-		go release(context.WithoutCancel(ctx), everywhere, commitSent, err)
+		go release(context.WithoutCancel(ctx), slices.Concat(t.Uses, t.Locks), commitSent, err)
 	}
 	return err
 }
 
 // release frees the locks of a transaction that failed, and ends its session.
-func release(ctx context.Context, everywhere *mongo.Collection, commitSent bool, failure error) {
+func release(ctx context.Context, left []*mongo.Collection, commitSent bool, failure error) {
 	session := mongo.SessionFromContext(ctx)
 	defer session.EndSession(ctx)
 	if commitSent {
@@ -64,10 +92,11 @@ func release(ctx context.Context, everywhere *mongo.Collection, commitSent bool,
 		return
 	}
 	// A shard drops a transaction that it has not prepared when it meets the session's next, through any router.
-	for began := time.Now(); time.Since(began) < lockLife && session.StartTransaction() == nil; time.Sleep(stepTime / 5) {
-		err := within(ctx, stepTime, func(ctx context.Context) error { return everywhere.FindOne(ctx, bson.M{}).Err() })
-		if _ = within(ctx, stepTime, session.AbortTransaction); err == nil || errors.Is(err, mongo.ErrNoDocuments) {
-			return
+	for began := time.Now(); len(left) > 0 && time.Since(began) < lockLife && session.StartTransaction() == nil; left = left[1:] {
+		err := within(ctx, stepTime, func(ctx context.Context) error { return visit(ctx, left[0]) })
+		if _ = within(ctx, stepTime, session.AbortTransaction); err != nil {
+			left = append(left, left[0])
+			time.Sleep(stepTime / 5)
 		}
 	}
 }
