@@ -19,6 +19,8 @@ type Route struct {
 	// Live is "source" or "target".
 	Live      string `json:"live"`
 	Switching bool   `json:"switching"`
+	// Final says that a table has moved to the target for good.
+	Final bool `json:"final"`
 }
 
 // Route returns the route of all tables. Where they move in waves it fails with CodeInvalid: use RouteOf.

@@ -33,6 +33,8 @@ type routeBody struct {
 	Switching bool      `json:"switching"`
 	// CutOff says that no control node answers this gateway, so that another may know better.
 	CutOff bool `json:"cut_off,omitempty"`
+	// Final says that a table has moved to the target for good.
+	Final bool `json:"final,omitempty"`
 }
 
 func (g *gateway) serveRoute(w http.ResponseWriter, r *http.Request) *wire.Error {
@@ -54,11 +56,13 @@ func (g *gateway) serveRoute(w http.ResponseWriter, r *http.Request) *wire.Error
 	case state.Stage == plan.Running && g.routes.unconfirmed():
 		return wire.Errorf(wire.CodeUnavailable, "the gateway reaches no control node and neither side, so it cannot tell which is live")
 	case query.Has("table"):
-		if live, err := g.settledSide(r.Context(), state, query.Get("table")); err != nil {
+		live, err := g.settledSide(r.Context(), state, query.Get("table"))
+		if err != nil {
 			return err
 		} else if live != "" {
 			body.Live, body.Switching = live, false
 		}
+		body.Final = body.Live == side.Target && (live != "" || state.Stage == plan.Ended)
 	case p != nil && (p.LeavesTables() && (state.Stage != plan.Ended || state.Live == side.Target) || state.Live == side.Source && len(p.MovedNames()) > 0):
 		return wire.Errorf(wire.CodeInvalid, "the tables move in waves, or some stay on the source, so no one side serves them all; ask for /v1/route?table=NAME")
 	case state.OnBothSides != "" && (state.Stage != plan.Ended || state.Live == side.Target):

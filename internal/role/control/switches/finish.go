@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/base/wire"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/switchover"
@@ -31,6 +32,10 @@ const (
 	checkInterval = 50 * time.Millisecond
 )
 
+// routesEnd is how long after its decision a rollback without the target keeps the source closed. The gateways have a second to hear
+// of it, and the routes that they gave until then must expire, since a healthy shard of the target refuses no client.
+const routesEnd = time.Second + wire.RouteLife
+
 // Finisher is what every control node does, whether it leads or not: it sees
 // each attempt through to its end.
 type Finisher struct{ *duty.Connections }
@@ -49,6 +54,11 @@ func (f Finisher) CarryOut(caller context.Context, opened func()) (err error) {
 	ctx, cancel := context.WithTimeout(caller, carryOutTime)
 	defer cancel()
 	if state := f.Records.Latest().State; state.Switch != nil && state.Rescue.LeftTarget() { // The sides may take long to fail to open.
+		if state.Switch.Decision == plan.Commit {
+			if err := retry.Sleep(ctx, routesEnd); err != nil { //nolint:forbidigo // Only time ends the routes, and nothing is repeated.
+				return err
+			}
+		}
 		return f.Alone(ctx, state, side.Source, func(ctx context.Context, _ *plan.Plan, source side.Side) error {
 			return f.carryOut(ctx, plan.Direction{Live: source}, state, opened)
 		})
