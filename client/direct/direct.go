@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -21,15 +22,17 @@ import (
 	"github.com/tidemark/tidemark/internal/core/models"
 )
 
-const usualTimeout, tryTime = 30 * time.Second, 10 * time.Second
+// A try's beginning, its work and its commit have stepTime each. Once a try has taken about that long, the work has the call's whole timeout.
+const usualTimeout, stepTime = 30 * time.Second, 10 * time.Second
 
 var (
 	// ErrOutcomeUnknown says that a commit was sent, and may or may not have been applied. With Once, the same call can safely be made again.
 	ErrOutcomeUnknown = errors.New("the transaction may or may not have committed")
-	// ErrValueTaken stands for a duplicate key under a rule that claims keep.
+	// ErrValueTaken says that another row has a key or a unique value. The transaction cannot go on.
 	ErrValueTaken = errors.New("another row has the value")
 
 	errUnavailable = errors.New("unavailable")
+	errNoRoute     = fmt.Errorf("%w: no gateway can say which side is live", errUnavailable)
 )
 
 // Config is what a DB needs. The caller closes all of it.
@@ -59,7 +62,7 @@ func New(config Config) (*DB, error) {
 	}
 	switch err := json.Unmarshal(config.Models, &schema); {
 	case err != nil || schema.Models.Format != models.Format:
-		return nil, errors.New("the models are not what this release's `tidemark models --as json-schema` prints")
+		return nil, errors.New("the models are not what this release's `tidemark models --as json-schema` prints, so make them again")
 	case schema.Models.GatewayFence:
 		return nil, errors.New("with `fence: gateway`, transactions must go through the gateway")
 	case config.MongoDB == nil || !config.Rehearsal && (config.Gateways == nil || config.Postgres == nil):
@@ -106,16 +109,18 @@ type Tx struct {
 	// Filled is what was filled in for the row of Once.
 	Filled Row
 
+	// turn keeps one write's statements from coming between another's.
+	turn   sync.Mutex
 	writer writer
 	tables map[string]models.Table
 }
 
 // writer is a side's way to write rows.
 type writer interface {
-	insert(ctx context.Context, name string, t models.Table, row Row) (Row, error)
+	insert(ctx context.Context, name string, t models.Table, row cells) (Row, error)
 	// insertOnce returns nil if the row's key is there. The commit then waits until no failover can undo that row.
-	insertOnce(ctx context.Context, name string, t models.Table, row Row) (Row, error)
-	update(ctx context.Context, t models.Table, key, values Row) (bool, error)
+	insertOnce(ctx context.Context, name string, t models.Table, row cells) (Row, error)
+	update(ctx context.Context, t models.Table, key, values cells) (bool, error)
 }
 
 // verdict is what may follow a try that has failed.
@@ -129,84 +134,94 @@ const (
 
 // Insert writes a row with its defaults, numbers and claims. It returns the numbers, as int64, and the UUIDs that it has filled in.
 func (tx *Tx) Insert(ctx context.Context, table string, row Row) (Row, error) {
-	t, err := tableFor(tx.tables, table, row)
+	t, settled, err := rowFor(tx.tables, table, row)
 	if err != nil {
 		return nil, err
 	}
-	return tx.writer.insert(ctx, table, t, row)
+	tx.turn.Lock()
+	defer tx.turn.Unlock()
+	return tx.writer.insert(ctx, table, t, settled)
 }
 
 // Update sets some columns outside the key, with their claims, and reports whether the row is there.
 func (tx *Tx) Update(ctx context.Context, table string, key, values Row) (bool, error) {
-	t, err := tableFor(tx.tables, table, values)
-	if err = cmp.Or(err, requireKey(t, key)); err != nil {
+	t, set, err := rowFor(tx.tables, table, values)
+	if err != nil {
 		return false, err
 	}
-	if len(values) == 0 || slices.ContainsFunc(given(t, values), func(c models.Column) bool { return c.Key }) {
-		return false, errors.New("an update sets columns outside the key")
-	}
-	return tx.writer.update(ctx, t, key, values)
-}
-
-func tableFor(tables map[string]models.Table, name string, row Row) (models.Table, error) {
-	t, ok := tables[name]
-	if !ok {
-		return t, fmt.Errorf("the table %s is not among the transaction's, or the models lack it", name)
-	}
-	for column := range row {
-		if !slices.ContainsFunc(t.Columns, func(c models.Column) bool { return c.Name == column }) {
-			return t, fmt.Errorf("the models have no column %s in %s", column, name)
+	sought := Row{}
+	for _, c := range t.Columns {
+		if c.Key {
+			sought[c.Name] = key[c.Name]
 		}
 	}
-	return t, nil
+	where, err := settle(t, sought, false)
+	if err = cmp.Or(err, checkUpdate(t, set)); err != nil {
+		return false, err
+	}
+	tx.turn.Lock()
+	defer tx.turn.Unlock()
+	return tx.writer.update(ctx, t, where, set)
 }
 
-func given(t models.Table, row Row) []models.Column {
-	return slices.DeleteFunc(slices.Clone(t.Columns), func(c models.Column) bool { _, ok := row[c.Name]; return !ok })
-}
-
-func keyOf(t models.Table) []models.Column {
-	return slices.DeleteFunc(slices.Clone(t.Columns), func(c models.Column) bool { return !c.Key })
-}
-
-func requireKey(t models.Table, row Row) error {
-	for _, c := range keyOf(t) {
-		if plain(row[c.Name]) == nil {
-			return fmt.Errorf("the key of %s needs %s", t.SQL, c.Name)
+func checkUpdate(t models.Table, set cells) error {
+	if len(set.stored()) == 0 || len(set.key()) > 0 {
+		return errors.New("an update sets columns outside the key, and not only generated ones")
+	}
+	isSet := func(name string) bool { _, ok := set.find(name); return ok }
+	for _, c := range t.Columns {
+		if slices.ContainsFunc(c.Inputs, isSet) && !isSet(c.Name) {
+			return fmt.Errorf("only PostgreSQL can compute %s.%s, so give its new value too", t.SQL, c.Name)
 		}
 	}
 	return nil
 }
 
-func (db *DB) tablesOf(o Options) (tables map[string]models.Table, err error) {
+func rowFor(tables map[string]models.Table, name string, row Row) (models.Table, cells, error) {
+	t, ok := tables[name]
+	if !ok {
+		return t, nil, fmt.Errorf("the table %s is not among the transaction's, or the models lack it", name)
+	}
+	settled, err := settle(t, row, true)
+	return t, settled, err
+}
+
+// tablesOf also returns the row of Once.
+func (db *DB) tablesOf(o Options) (tables map[string]models.Table, once cells, err error) {
 	tables = map[string]models.Table{}
 	if o.Once != nil {
-		t, err := tableFor(db.tables, o.Once.Table, o.Once.Row)
-		if tables[o.Once.Table], err = t, cmp.Or(err, requireKey(t, o.Once.Row)); err != nil {
-			return nil, err
+		if tables[o.Once.Table], once, err = rowFor(db.tables, o.Once.Table, o.Once.Row); err != nil {
+			return nil, nil, err
+		}
+		for _, c := range tables[o.Once.Table].Columns {
+			if _, ok := once.find(c.Name); c.Key && !ok {
+				return nil, nil, fmt.Errorf("the key of %s needs %s", o.Once.Table, c.Name)
+			}
 		}
 	}
 	for _, name := range o.Tables {
-		if tables[name], err = tableFor(db.tables, name, nil); err != nil {
-			return nil, err
+		if tables[name], _, err = rowFor(db.tables, name, nil); err != nil {
+			return nil, nil, err
 		}
 	}
 	if len(tables) == 0 {
-		return nil, errors.New("a transaction must name its tables")
+		return nil, nil, errors.New("a transaction must name its tables")
 	}
-	return tables, nil
+	return tables, once, nil
 }
 
 // Transaction runs work in a transaction, and again after a switch, a conflict or a failover. So work must have no other effect.
 func (db *DB) Transaction(ctx context.Context, o Options, work func(context.Context, *Tx) error) (result Result, _ error) {
-	tables, err := db.tablesOf(o)
+	tables, once, err := db.tablesOf(o)
 	if err != nil {
 		return result, err
 	}
-	inDoubt := false
+	inDoubt, afresh, workTime := false, false, stepTime
 	body := func(ctx context.Context, tx *Tx) (err error) {
+		ctx, cancel := context.WithTimeout(ctx, workTime)
+		defer cancel()
 		if tx.tables, tx.Filled = tables, (Row{}); o.Once != nil {
-			tx.Filled, err = tx.writer.insertOnce(ctx, o.Once.Table, tables[o.Once.Table], o.Once.Row)
+			tx.Filled, err = tx.writer.insertOnce(ctx, o.Once.Table, tables[o.Once.Table], once)
 		}
 		if result.Repeated = tx.Filled == nil; err != nil || result.Repeated {
 			return err
@@ -214,9 +229,11 @@ func (db *DB) Transaction(ctx context.Context, o Options, work func(context.Cont
 		inDoubt = false // No earlier try has committed, or can now.
 		return work(ctx, tx)
 	}
-	err = db.insist(ctx, func(ctx context.Context) (v verdict, err error) {
-		if result.Side, v, err = db.try(ctx, tables, body); err != nil {
-			db.gateways.doubt(tables)
+	err = db.insist(ctx, func() (v verdict, err error) {
+		began := time.Now()
+		result.Side, v, err = db.try(ctx, tables, afresh, body)
+		if afresh = true; time.Since(began) > stepTime*9/10 {
+			workTime = max(stepTime, db.config.Timeout)
 		}
 		if inDoubt = inDoubt || v == unknown && !o.Repeatable; inDoubt && o.Once == nil {
 			return stop, err
@@ -231,21 +248,36 @@ func (db *DB) Transaction(ctx context.Context, o Options, work func(context.Cont
 	return result, nil
 }
 
-func (db *DB) try(ctx context.Context, tables map[string]models.Table, body func(context.Context, *Tx) error) (side string, v verdict, err error) {
-	switch side, err = db.gateways.side(ctx, tables); {
+func (db *DB) try(ctx context.Context, tables map[string]models.Table, afresh bool, body func(context.Context, *Tx) error) (side string, v verdict, err error) {
+	w, err := db.gateways.side(ctx, tables, afresh)
+	switch {
 	case err != nil:
-		v = judgeOwn(err)
-	case side == "source":
-		v, err = db.onSource(ctx, body)
+		return "", judgeOwn(err), err
+	case w.side == "source":
+		v, err = db.onSource(ctx, func(ctx context.Context, tx *Tx) error {
+			if w.expired {
+				if err := requireFence(ctx, tx.SQL, tables); err != nil {
+					return err
+				}
+			}
+			return body(ctx, tx)
+		})
 	default:
 		v, err = db.onTarget(ctx, tables, body)
 	}
-	return side, v, err
+	if err != nil && v == stop { // A side that has been left fails in many ways.
+		if now, failure := db.gateways.side(ctx, tables, true); failure == nil && now.side != w.side {
+			v = again
+		}
+	}
+	return w.side, v, err
 }
 
 // Number returns the next of a sequence that numbers a table's rows.
 func (db *DB) Number(ctx context.Context, table, sequence string) (number int64, err error) {
-	err = db.insist(ctx, func(ctx context.Context) (_ verdict, err error) {
+	err = db.insist(ctx, func() (_ verdict, err error) {
+		ctx, cancel := context.WithTimeout(ctx, stepTime)
+		defer cancel()
 		number, err = db.gateways.number(ctx, table, sequence)
 		return judgeOwn(err), err
 	})
@@ -260,11 +292,9 @@ func judgeOwn(err error) verdict {
 }
 
 // insist returns the last try's error.
-func (db *DB) insist(ctx context.Context, try func(context.Context) (verdict, error)) error {
+func (db *DB) insist(ctx context.Context, try func() (verdict, error)) error {
 	for deadline, pause := time.Now().Add(db.config.Timeout), 5*time.Millisecond; ; pause = min(2*pause, 100*time.Millisecond) {
-		brief, cancel := context.WithTimeout(ctx, tryTime)
-		v, err := try(brief)
-		cancel()
+		v, err := try()
 		if err == nil || v == stop || time.Now().After(deadline) || retry.Sleep(ctx, rand.N(pause)) != nil || ctx.Err() != nil {
 			return err
 		}

@@ -5,15 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/base/chansync"
+	"github.com/tidemark/tidemark/internal/base/wire"
 	"github.com/tidemark/tidemark/internal/core/models"
 )
 
 const (
-	routeTime = time.Second
+	// The gateways have routeTime to give a route, and are asked again after renewTime.
+	routeTime, renewTime = time.Second, wire.RouteLife / 2
 	// A block that lasts less than busyTime is followed by one of twice its size. One that is older than staleTime is dropped.
 	busyTime, staleTime = time.Second, 10 * time.Second
 	largestBlock        = 10_000
@@ -21,17 +24,35 @@ const (
 
 // router says which side is live, and gives numbers.
 type router interface {
-	side(ctx context.Context, tables map[string]models.Table) (string, error)
-	doubt(tables map[string]models.Table)
+	// side asks the gateways first if afresh is set.
+	side(ctx context.Context, tables map[string]models.Table, afresh bool) (way, error)
 	number(ctx context.Context, table, sequence string) (int64, error)
 }
 
-// gateways has routes and numbers. A route is only a hint, so it is kept until a side refuses.
+// way is the side to use. With expired it is the source, as the gateways said before they fell silent.
+type way struct {
+	side    string
+	expired bool
+}
+
+// gateways has routes and numbers.
 type gateways struct {
 	client *client.Client
-	// routes has a client.Route by its table, doubted the tables to ask about again, and blocks a *block by its table and sequence.
-	routes, doubted, blocks sync.Map
+	// routes has a *route by its table, and blocks a *block by its table and sequence.
+	routes, blocks sync.Map
 }
+
+// route is a gateway's answer to a question that was sent at asked.
+type route struct {
+	client.Route
+	asked time.Time
+	// due is when to ask again, in the background. unanswered says that the last question had no answer.
+	due        time.Time
+	unanswered bool
+	renewing   atomic.Bool
+}
+
+func (r *route) expired() bool { return !r.Final && time.Since(r.asked) > wire.RouteLife }
 
 type block struct {
 	lock    chansync.Lock
@@ -48,45 +69,60 @@ func passing(err error) error {
 	return err
 }
 
-func (g *gateways) side(ctx context.Context, tables map[string]models.Table) (live string, _ error) {
+func (g *gateways) side(ctx context.Context, tables map[string]models.Table, afresh bool) (w way, _ error) {
 	sides, revisions := map[string]bool{}, map[int64]bool{}
 	for table := range tables {
-		route, err := g.route(ctx, table)
+		r, err := g.route(ctx, table, afresh)
 		if err != nil {
-			return "", err
+			return way{}, err
 		}
-		live, sides[route.Live], revisions[route.Revision] = route.Live, true, true
+		w, sides[r.Live], revisions[r.Revision] = way{r.Live, w.expired || r.expired()}, true, true
 	}
 	switch {
-	case len(sides) == 1:
-		return live, nil
-	case len(revisions) > 1:
-		return "", fmt.Errorf("%w: the route is changing", errUnavailable)
+	case len(sides) > 1 && len(revisions) > 1:
+		return way{}, fmt.Errorf("%w: the route is changing", errUnavailable)
+	case len(sides) > 1:
+		return way{}, errors.New("no one side has all of the transaction's tables")
+	case w.expired && w.side != "source":
+		return way{}, errNoRoute
 	}
-	return "", errors.New("no one side has all of the transaction's tables")
+	return w, nil
 }
 
-// doubt has the next transaction ask again. It goes by the old route if no gateway answers.
-func (g *gateways) doubt(tables map[string]models.Table) {
-	for table := range tables {
-		g.doubted.Store(table, true)
+func (g *gateways) route(ctx context.Context, table string, afresh bool) (*route, error) {
+	found, _ := g.routes.Load(table)
+	known, ok := found.(*route)
+	if !ok || afresh || known.expired() && !known.unanswered {
+		return g.renew(ctx, table)
 	}
+	if !known.Final && time.Now().After(known.due) && known.renewing.CompareAndSwap(false, true) {
+		go func() {
+			defer known.renewing.Store(false)
+			_, _ = g.renew(context.WithoutCancel(ctx), table) // Whoever finds the route expired asks again.
+		}()
+	}
+	return known, nil
 }
 
-func (g *gateways) route(ctx context.Context, table string) (client.Route, error) {
-	known, ok := g.routes.Load(table)
-	if _, doubted := g.doubted.LoadAndDelete(table); ok && !doubted {
-		return known.(client.Route), nil
-	}
+// renew returns the old route if no gateway answers.
+func (g *gateways) renew(ctx context.Context, table string) (*route, error) {
 	ctx, cancel := context.WithTimeout(ctx, routeTime)
 	defer cancel()
-	route, err := g.client.RouteOf(ctx, table)
+	asked := time.Now()
+	answer, err := g.client.RouteOf(ctx, table)
 	if err = passing(err); err == nil {
-		g.routes.Store(table, route)
-	} else if ok && errors.Is(err, errUnavailable) {
-		return known.(client.Route), nil
+		r := &route{Route: answer, asked: asked, due: asked.Add(renewTime)}
+		g.routes.Store(table, r)
+		return r, nil
 	}
-	return route, err
+	found, _ := g.routes.Load(table)
+	old, ok := found.(*route)
+	if !ok || !errors.Is(err, errUnavailable) {
+		return nil, err
+	}
+	kept := &route{Route: old.Route, asked: old.asked, due: time.Now().Add(renewTime), unanswered: true}
+	g.routes.CompareAndSwap(table, old, kept)
+	return kept, nil
 }
 
 func (g *gateways) number(ctx context.Context, table, sequence string) (int64, error) {

@@ -19,17 +19,15 @@ type rehearsal struct {
 	open atomic.Bool
 }
 
-func (r *rehearsal) side(ctx context.Context, _ map[string]models.Table) (string, error) {
+func (r *rehearsal) side(ctx context.Context, _ map[string]models.Table, _ bool) (way, error) {
 	if !r.open.Load() {
 		if mark, err := found(r.mark.FindOne(ctx, bson.M{"_id": "rehearsal", "open": true})); mark == nil {
-			return "", cmp.Or(err, fmt.Errorf("the database %s has no rehearsal", r.mark.Database().Name()))
+			return way{}, cmp.Or(err, fmt.Errorf("the database %s has no rehearsal", r.mark.Database().Name()))
 		}
 		r.open.Store(true)
 	}
-	return "target", nil
+	return way{side: "target"}, nil
 }
-
-func (*rehearsal) doubt(map[string]models.Table) {}
 
 // number draws outside the transaction that ctx may have, as a sequence does.
 func (r *rehearsal) number(ctx context.Context, _, sequence string) (int64, error) {

@@ -1,8 +1,8 @@
 package direct
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"regexp"
@@ -12,7 +12,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/models"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -31,23 +30,39 @@ func stateOf(err error) string {
 	return ""
 }
 
+// written returns a write's error, with a duplicate as ErrValueTaken.
+func written(err error) error {
+	if stateOf(err) == "23505" {
+		return fmt.Errorf("%w: %w", ErrValueTaken, err)
+	}
+	return err
+}
+
+func inStep(ctx context.Context, step func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTime)
+	defer cancel()
+	return step(ctx)
+}
+
 func (db *DB) onSource(ctx context.Context, body func(context.Context, *Tx) error) (verdict, error) {
-	conn, err := db.config.Postgres.Acquire(ctx)
+	beginning, cancel := context.WithTimeout(ctx, stepTime)
+	defer cancel()
+	conn, err := db.config.Postgres.Acquire(beginning)
 	if state := stateOf(err); state != "" && !passingState.MatchString(state) {
 		return stop, err
 	} else if err != nil {
 		return again, err
 	}
 	defer conn.Release()
-	tx, err := conn.Begin(ctx)
+	tx, err := conn.Begin(beginning)
 	if err != nil {
 		return again, err
 	}
-	defer func() { _ = tx.Rollback(ctx) }() // If it fails, the driver closes the connection.
+	defer func() { _ = inStep(ctx, tx.Rollback) }() // If it fails, the driver closes the connection.
 	err = body(ctx, &Tx{SQL: tx, writer: source{tx}})
 	committing := err == nil
 	if committing {
-		err = tx.Commit(ctx)
+		err = written(inStep(ctx, tx.Commit))
 	}
 	switch state := stateOf(err); {
 	case err == nil || errors.Is(err, pgx.ErrTxCommitRollback):
@@ -63,72 +78,87 @@ func (db *DB) onSource(ctx context.Context, body func(context.Context, *Tx) erro
 	return judgeOwn(err), err
 }
 
+// requireFence fails unless the login may write, which shows that the source is open. A reader may also read it when it is closed.
+func requireFence(ctx context.Context, tx pgx.Tx, tables map[string]models.Table) error {
+	var names []string
+	for _, t := range tables {
+		names = append(names, t.SQL)
+	}
+	var open bool
+	err := inStep(ctx, func(ctx context.Context) error {
+		return tx.QueryRow(ctx, "SELECT bool_or(has_table_privilege(t, 'INSERT, UPDATE, DELETE')) FROM unnest($1::text[]) t", names).Scan(&open)
+	})
+	if err == nil && !open {
+		return errNoRoute
+	}
+	return err
+}
+
 // source writes rows on PostgreSQL.
 type source struct{ pgx.Tx }
 
 func quote(c models.Column) string { return pgx.Identifier{c.Name}.Sanitize() }
 
 // statement gathers the parameters of one.
-type statement struct {
-	args []any
-	err  error
-}
+type statement struct{ args []any }
 
 // bind returns a format's text for each column, given its name and its parameter, joined by a separator.
-func (s *statement) bind(columns []models.Column, row Row, format, separator string) string {
-	texts := make([]string, len(columns))
-	for i, c := range columns {
-		value := row[c.Name]
-		if c.Kind == mapping.KindJSON && plain(value) != nil {
-			text, err := json.Marshal(value)
-			value, s.err = string(text), errors.Join(s.err, err)
-		}
-		s.args = append(s.args, value)
-		texts[i] = fmt.Sprintf(format, quote(c), len(s.args))
+func (s *statement) bind(row cells, format, separator string) string {
+	texts := make([]string, len(row))
+	for i, c := range row {
+		s.args = append(s.args, c.text)
+		texts[i] = fmt.Sprintf(format, quote(c.Column), len(s.args))
 	}
 	return strings.Join(texts, separator)
 }
 
-func names(columns []models.Column) string {
-	quoted := make([]string, len(columns))
-	for i, c := range columns {
-		quoted[i] = quote(c)
+func names(row cells) string {
+	quoted := make([]string, len(row))
+	for i, c := range row {
+		quoted[i] = quote(c.Column)
 	}
 	return strings.Join(quoted, ", ")
 }
 
-func (s source) insert(ctx context.Context, _ string, t models.Table, row Row) (Row, error) {
+func (s source) insert(ctx context.Context, _ string, t models.Table, row cells) (Row, error) {
 	return s.insertWith(ctx, t, row, "")
 }
 
-func (s source) insertOnce(ctx context.Context, _ string, t models.Table, row Row) (Row, error) {
-	filled, err := s.insertWith(ctx, t, row, "ON CONFLICT ("+names(keyOf(t))+") DO NOTHING")
-	if filled == nil && err == nil { // A commit waits for a synchronous standby only if it has logged something.
-		_, err = s.Exec(ctx, "SELECT pg_logical_emit_message(true, 'tidemark answer', '')")
+func (s source) insertOnce(ctx context.Context, _ string, t models.Table, row cells) (Row, error) {
+	filled, err := s.insertWith(ctx, t, row, "ON CONFLICT ("+names(row.key())+") DO NOTHING")
+	if state := stateOf(err); filled != nil || err != nil && (state == "" || passingState.MatchString(state)) {
+		return filled, err
 	}
-	return filled, err
+	// The table's triggers have run before the key was met. They may have written, or have refused what was applied before.
+	if _, err := s.Exec(ctx, "ROLLBACK AND CHAIN"); err != nil {
+		return nil, err
+	}
+	// A commit waits for a synchronous standby only if it has logged something.
+	var q statement
+	sql := fmt.Sprintf("SELECT pg_logical_emit_message(true, 'tidemark answer', '') FROM %s WHERE %s", t.SQL, q.bind(row.key(), "%s = $%d", " AND "))
+	if tag, failure := s.Exec(ctx, sql, q.args...); failure != nil || tag.RowsAffected() > 0 {
+		return nil, failure
+	}
+	return nil, cmp.Or(err, fmt.Errorf("%s neither took the row of Once nor shows its key, as if a trigger or a policy were in the way", t.SQL))
 }
 
-func (s source) insertWith(ctx context.Context, t models.Table, row Row, clause string) (Row, error) {
+func (s source) insertWith(ctx context.Context, t models.Table, row cells, clause string) (Row, error) {
 	var q statement
 	values, returning := "DEFAULT VALUES", []string{"true"}
-	if columns := given(t, row); len(columns) > 0 {
-		values = fmt.Sprintf("(%s) OVERRIDING SYSTEM VALUE VALUES (%s)", names(columns), q.bind(columns, row, "$%[2]d", ", "))
+	if columns := row.stored(); len(columns) > 0 {
+		values = fmt.Sprintf("(%s) OVERRIDING SYSTEM VALUE VALUES (%s)", names(columns), q.bind(columns, "$%[2]d", ", "))
 	}
 	var drawn []string
 	for _, c := range t.Columns {
 		cast := map[side.DefaultKind]string{side.DefaultNumber: "::int8", side.DefaultUUID: "::uuid"}[c.Default]
-		if _, ok := row[c.Name]; !ok && cast != "" {
+		if _, ok := row.find(c.Name); !ok && cast != "" {
 			drawn, returning = append(drawn, c.Name), append(returning, quote(c)+cast)
 		}
-	}
-	if q.err != nil {
-		return nil, q.err
 	}
 	rows, _ := s.Query(ctx, fmt.Sprintf("INSERT INTO %s %s %s RETURNING %s", t.SQL, values, clause, strings.Join(returning, ", ")), q.args...)
 	found, err := pgx.CollectRows(rows, pgx.CollectableRow.Values)
 	if err != nil || len(found) == 0 {
-		return nil, err
+		return nil, written(err)
 	}
 	filled := Row{}
 	for i, name := range drawn {
@@ -140,12 +170,9 @@ func (s source) insertWith(ctx context.Context, t models.Table, row Row, clause 
 	return filled, nil
 }
 
-func (s source) update(ctx context.Context, t models.Table, key, values Row) (bool, error) {
+func (s source) update(ctx context.Context, t models.Table, key, values cells) (bool, error) {
 	var q statement
-	sql := fmt.Sprintf("UPDATE %s SET %s WHERE %s", t.SQL, q.bind(given(t, values), values, "%s = $%d", ", "), q.bind(keyOf(t), key, "%s = $%d", " AND "))
-	if q.err != nil {
-		return false, q.err
-	}
+	sql := fmt.Sprintf("UPDATE %s SET %s WHERE %s", t.SQL, q.bind(values.stored(), "%s = $%d", ", "), q.bind(key, "%s = $%d", " AND "))
 	tag, err := s.Exec(ctx, sql, q.args...)
-	return tag.RowsAffected() > 0, err
+	return tag.RowsAffected() > 0, written(err)
 }

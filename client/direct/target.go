@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -29,16 +28,33 @@ import (
 // passingCodes are the fence's refusals, what it ends, timeouts and a failover.
 var passingCodes = []int{13, 371, 11601, 251, 237, 43, 175, 50, 262, 6, 7, 89, 91, 133, 189, 9001, 10107, 11600, 11602, 13435, 13436}
 
+const noSuchTransaction = 251
+
 var durable = options.Transaction().SetReadConcern(readconcern.Snapshot()).SetReadPreference(readpref.Primary()).
 	SetWriteConcern(&writeconcern.WriteConcern{W: "majority", Journal: new(true)})
 
 func (db *DB) onTarget(ctx context.Context, tables map[string]models.Table, body func(context.Context, *Tx) error) (verdict, error) {
 	database, committing := db.config.MongoDB, false
-	first := tables[slices.Min(slices.Collect(maps.Keys(tables)))]
-	err := mongotx.Run(ctx, database.Collection(first.Collection), func(ctx context.Context) error {
-		var taken error
-		err := body(ctx, &Tx{MongoDB: database, writer: target{database, db.gateways, &taken}})
-		err = cmp.Or(err, taken)
+	try := mongotx.Try{Limit: stepTime}
+	for _, t := range tables {
+		try.Uses = append(try.Uses, database.Collection(t.Collection))
+		for _, claim := range t.Claims {
+			try.Locks = append(try.Locks, database.Collection(claim.Collection))
+		}
+	}
+	var taken error
+	err := try.Run(ctx, func(ctx context.Context) error {
+		if err := body(ctx, &Tx{MongoDB: database, writer: target{database, db.gateways, &taken}}); err != nil || taken != nil {
+			if failure, ok := errors.AsType[mongo.ServerError](err); ok && taken != nil && failure.HasErrorCode(noSuchTransaction) {
+				return taken // The duplicate has ended the transaction.
+			}
+			return cmp.Or(err, taken)
+		}
+		// After a rollback without the target, only the route keeps this from a healthy shard.
+		w, err := db.gateways.side(ctx, tables, false)
+		if err == nil && w.side != "target" {
+			err = fmt.Errorf("%w: the route has changed", errUnavailable)
+		}
 		committing = err == nil
 		return err
 	}, durable)
@@ -60,8 +76,17 @@ func (db *DB) onTarget(ctx context.Context, tables map[string]models.Table, body
 type target struct {
 	*mongo.Database
 	gateways router
-	// taken keeps an ErrValueTaken. The claim has been taken from its holder by then, so the transaction may not commit, even if the work goes on.
+	// taken keeps an ErrValueTaken. The transaction may not commit after one, even if the work goes on: a claim has been taken from its holder by then.
 	taken *error
+}
+
+// written returns a write's error, with a duplicate as ErrValueTaken.
+func (m target) written(err error) error {
+	if mongo.IsDuplicateKeyError(err) {
+		*m.taken = fmt.Errorf("%w: %w", ErrValueTaken, err)
+		return *m.taken
+	}
+	return err
 }
 
 func writable(t models.Table) error {
@@ -84,81 +109,88 @@ func found(reply *mongo.SingleResult) (bson.Raw, error) {
 
 func byID(id any) bson.M { return bson.M{"_id": bson.M{"$eq": id}} }
 
-// fill returns the default of a column.
-func (m target) fill(ctx context.Context, name string, c models.Column, filled Row) (_ any, err error) {
+// fill returns the fields of a column's default.
+func (m target) fill(ctx context.Context, name string, c models.Column, filled Row) (fields bson.D, err error) {
+	var given any
 	switch {
 	case c.Constant != "":
-		var document struct{ V any }
-		err = bson.UnmarshalExtJSON([]byte(c.Constant), true, &document)
-		return document.V, err
+		err = bson.UnmarshalExtJSON([]byte(c.Constant), true, &fields)
+		return fields, err
 	case c.Default == side.DefaultNow:
-		return time.Now().UTC().Truncate(time.Millisecond), nil
+		var zone *time.Location
+		if zone, err = time.LoadLocation(c.Zone); err == nil {
+			given = time.Now().In(zone).Truncate(time.Millisecond)
+		}
 	case c.Default == side.DefaultNumber:
-		filled[c.Name], err = m.gateways.number(ctx, name, c.Sequence)
+		given, err = m.gateways.number(ctx, name, c.Sequence)
+		filled[c.Name] = given
 	case c.Default == side.DefaultUUID:
-		filled[c.Name], err = uuid.NewRandom()
+		given, err = uuid.NewRandom()
+		filled[c.Name] = given
 	case c.Default != "":
-		err = fmt.Errorf("only PostgreSQL can compute %s.%s, so give its value", name, c.Name)
-	}
-	return filled[c.Name], err
-}
-
-func (m target) insert(ctx context.Context, name string, t models.Table, row Row) (Row, error) {
-	var fields bson.D
-	filled, err := Row{}, writable(t)
-	for _, c := range t.Columns {
-		value, ok := row[c.Name]
-		if !ok && err == nil {
-			if value, err = m.fill(ctx, name, c, filled); c.Constant != "" {
-				c.Kind = "" // It is as a document holds it.
-			}
-		}
-		if err == nil {
-			fields, err = appendFields(fields, c, value)
-		}
-		fields = slices.DeleteFunc(fields, func(f bson.E) bool { return f.Value == nil && (t.OmitNulls || f.Key == c.Micros) })
+		err = errors.New("only PostgreSQL can compute it, so give its value")
+	case c.NotNull:
+		err = errors.New("it has no default, so give its value")
+	default:
+		return bson.D{{Key: c.Field}}, nil
 	}
 	if err != nil {
 		return nil, err
 	}
+	made, err := settleCell(c, given, true)
+	return made.fields, err
+}
+
+func (m target) insert(ctx context.Context, name string, t models.Table, row cells) (_ Row, err error) {
+	if err := writable(t); err != nil {
+		return nil, err
+	}
+	var fields bson.D
+	filled := Row{}
+	for _, c := range t.Columns {
+		own, ok := row.find(c.Name)
+		if !ok {
+			if own.fields, err = m.fill(ctx, name, c, filled); err != nil {
+				return nil, fmt.Errorf("%s.%s: %w", t.SQL, c.Name, err)
+			}
+		}
+		for _, f := range own.fields {
+			if f.Value != nil || f.Key == c.Field && !c.OmitsNull {
+				fields = append(fields, f)
+			}
+		}
+	}
 	document := nest(fields)
 	if len(t.Claims) == 0 {
 		_, err = m.Collection(t.Collection).InsertOne(ctx, document)
-		return filled, err
+		return filled, m.written(err)
 	}
 	// Only a pipeline passes the validator. No document matches, so one that has the key makes it a duplicate.
 	id, _ := lookup(document, "_id")
 	return filled, m.claim(ctx, t, t.Claims, bson.M{"_id": id, "_tidemark_none": bson.M{"$exists": true}}, fields, nil)
 }
 
-func (m target) insertOnce(ctx context.Context, name string, t models.Table, row Row) (Row, error) {
-	id, err := idOf(t, row, true)
-	if err = cmp.Or(writable(t), err); err != nil {
+func (m target) insertOnce(ctx context.Context, name string, t models.Table, row cells) (Row, error) {
+	if err := writable(t); err != nil {
 		return nil, err
 	}
-	if old, err := found(m.Collection(t.Collection).FindOne(ctx, byID(id))); err != nil || old != nil {
+	if old, err := found(m.Collection(t.Collection).FindOne(ctx, byID(row.id()))); err != nil || old != nil {
 		return nil, err
 	}
 	return m.insert(ctx, name, t, row)
 }
 
-func (m target) update(ctx context.Context, t models.Table, key, values Row) (bool, error) {
-	id, err := idOf(t, key, false)
-	var fields bson.D
-	for _, c := range given(t, values) {
-		if err == nil {
-			fields, err = appendFields(fields, c, values[c.Name])
-		}
-	}
-	if err = cmp.Or(writable(t), err); err != nil {
+func (m target) update(ctx context.Context, t models.Table, key, values cells) (bool, error) {
+	if err := writable(t); err != nil {
 		return false, err
 	}
+	id, fields := key.id(), values.fields()
 	claims := slices.DeleteFunc(slices.Clone(t.Claims), func(c mapping.Taking) bool {
 		return !slices.ContainsFunc(fields, func(f bson.E) bool { return slices.Contains(slices.Concat(c.Fields, c.Present, c.Absent), f.Key) })
 	})
 	if len(claims) == 0 {
 		result, err := m.Collection(t.Collection).UpdateOne(ctx, byID(id), bson.M{"$set": fields})
-		return err == nil && result.MatchedCount > 0, err
+		return err == nil && result.MatchedCount > 0, m.written(err)
 	}
 	old, err := found(m.Collection(t.Collection).FindOne(ctx, byID(id)))
 	if err != nil || old == nil {
@@ -191,7 +223,7 @@ func (m target) claim(ctx context.Context, t models.Table, claims []mapping.Taki
 	}
 	blank := bson.M{"$setField": bson.M{"input": "$$ROOT", "field": mapping.BlankField, "value": bson.Timestamp{}}}
 	_, err := m.Collection(t.Collection).UpdateOne(ctx, filter, bson.A{bson.M{"$set": literals}, bson.M{"$replaceWith": blank}}, options.UpdateOne().SetUpsert(old == nil))
-	return err
+	return m.written(err)
 }
 
 // take returns the receipt of a document's claim. That is nil if the rule does not cover it.

@@ -1,233 +1,321 @@
 package direct
 
+// pgx and PostgreSQL read, round and respell a value. Here that is done first, so that either side gets the same row, or neither does.
+
 import (
 	"database/sql/driver"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"math/big"
 	"reflect"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 	"unicode/utf8"
 
 	"github.com/google/uuid"
+	"github.com/jackc/pgx/v5/pgtype"
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/connector/postgres/value"
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/models"
 	"github.com/tidemark/tidemark/internal/core/record"
 )
 
+// cell is a column's value, in each side's form.
+type cell struct {
+	models.Column
+	// text is nil for a null.
+	text   any
+	fields bson.D
+}
+
+// cells are in the order of their table's columns.
+type cells []cell
+
+func (row cells) find(name string) (cell, bool) {
+	if i := slices.IndexFunc(row, func(c cell) bool { return c.Name == name }); i >= 0 {
+		return row[i], true
+	}
+	return cell{}, false
+}
+
+func (row cells) where(keep func(cell) bool) cells {
+	return slices.DeleteFunc(slices.Clone(row), func(c cell) bool { return !keep(c) })
+}
+
+func (row cells) key() cells { return row.where(func(c cell) bool { return c.Key }) }
+
+// stored leaves out what PostgreSQL computes itself.
+func (row cells) stored() cells { return row.where(func(c cell) bool { return !c.Generated }) }
+
+// settle returns a row as its table would store it. A key that is only looked for is not rounded, since it could then find another row.
+func settle(t models.Table, row Row, round bool) (settled cells, _ error) {
+	for name := range row {
+		if !slices.ContainsFunc(t.Columns, func(c models.Column) bool { return c.Name == name }) {
+			return nil, fmt.Errorf("the models have no column %s in %s", name, t.SQL)
+		}
+	}
+	for _, column := range t.Columns {
+		if given, ok := row[column.Name]; ok {
+			c, err := settleCell(column, given, round)
+			if err != nil {
+				return nil, fmt.Errorf("%s.%s: %w", t.SQL, column.Name, err)
+			}
+			settled = append(settled, c)
+		}
+	}
+	return settled, nil
+}
+
+// typeMaps has each *pgtype.Map, which is for one goroutine at a time.
+var typeMaps = sync.Pool{New: func() any { return pgtype.NewMap() }}
+
+func settleCell(column models.Column, given any, round bool) (c cell, err error) {
+	if column.Refusal != "" {
+		return c, errors.New(column.Refusal)
+	}
+	s := settler{column.Place, round, typeMaps.Get().(*pgtype.Map)}
+	defer typeMaps.Put(s.types)
+	var v record.Value
+	codec := value.Codec{Type: column.Type}
+	if column.Kind == mapping.KindArray {
+		codec = value.Codec{Type: record.Array, Element: column.Type, Delimiter: ','}
+		v, err = s.array(given)
+	} else {
+		v, err = s.scalar(given)
+	}
+	switch {
+	case err != nil:
+		return c, err
+	case v.State == record.Present:
+		text, err := codec.AppendText(nil, v)
+		if c.text = string(text); err != nil {
+			return c, err
+		}
+	case column.NotNull:
+		return c, errors.New("the column takes no null")
+	}
+	c.Column = column
+	c.fields, err = column.Fields(v, column.Key)
+	return c, err
+}
+
+// settler reads the values of one column.
+type settler struct {
+	mapping.Place
+	round bool
+	types *pgtype.Map
+}
+
 // plain returns what a pointer points to, and nil for any kind of nil.
-func plain(value any) any {
-	v := reflect.ValueOf(value)
+func plain(given any) any {
+	v := reflect.ValueOf(given)
 	switch {
 	case slices.Contains([]reflect.Kind{reflect.Pointer, reflect.Slice, reflect.Map}, v.Kind()) && v.IsNil():
 		return nil
 	case v.Kind() == reflect.Pointer:
 		return plain(v.Elem().Interface())
 	}
-	return value
+	return given
 }
 
-// convert returns a value as a document holds what pgx and PostgreSQL would have made of it. The validator judges any that it does not know.
-func convert(p mapping.Place, value any, inArray bool) (_ any, err error) {
-	if plain(value) == nil {
-		return nil, nil
-	} else if p.Kind == mapping.KindJSON {
-		return nested(value, inArray)
-	} else if valuer, ok := value.(driver.Valuer); ok && p.Kind != mapping.KindArray {
-		if value, err = valuer.Value(); value == nil || err != nil {
-			return nil, err
-		}
+func (s settler) array(given any) (record.Value, error) {
+	list := reflect.ValueOf(plain(given))
+	if !list.IsValid() {
+		return record.Value{}, nil
+	} else if list.Kind() != reflect.Slice && list.Kind() != reflect.Array {
+		return record.Value{}, errors.New("give a slice")
 	}
-	value = plain(value)
-	v := reflect.ValueOf(value)
-	isText := v.Kind() == reflect.String
-	switch {
-	case p.Kind == mapping.KindArray && v.Kind() == reflect.Slice:
-		return convertElements(p, v)
-	case p.Kind == mapping.KindDate || p.Kind == mapping.KindMicros:
-		return convertTime(p, value)
-	case (p.Kind == mapping.KindInt || p.Kind == mapping.KindLong) && isText:
-		return strconv.ParseInt(v.String(), 10, 64)
-	case p.Kind == mapping.KindLong && v.CanInt():
-		return v.Int(), nil
-	case p.Kind == mapping.KindDouble && p.Type == record.Float32 && v.CanFloat() && math.Abs(v.Float()) <= math.MaxFloat32:
-		return float32(v.Float()), nil
-	case p.Kind == mapping.KindDecimal && (v.CanInt() || v.CanFloat() || isText):
-		return bson.ParseDecimal128(toScale(fmt.Sprint(value), p.Scale))
-	case p.Kind == mapping.KindUUID && isText:
-		id, err := uuid.Parse(v.String())
-		return bson.Binary{Subtype: bson.TypeBinaryUUID, Data: id[:]}, err
-	case p.Kind == mapping.KindString:
-		return convertText(p, v)
+	builder := record.ArrayBuilder{MaxBytes: record.MaxRowBytes}
+	if err := s.list(&builder, list, 0); err != nil {
+		return record.Value{}, err
 	}
-	return value, nil
+	return builder.Value(nil)
 }
 
-func convertElements(p mapping.Place, v reflect.Value) (_ any, err error) {
-	elements := make(bson.A, v.Len())
-	for i := 0; i < len(elements) && err == nil; i++ {
-		inner, element := p, v.Index(i).Interface()
-		if reflect.ValueOf(element).Kind() != reflect.Slice || slices.Contains([]mapping.Kind{mapping.KindJSON, mapping.KindBinary, mapping.KindString}, p.Element) {
-			inner.Kind = p.Element // It is no further dimension.
+func (s settler) list(builder *record.ArrayBuilder, list reflect.Value, depth int) (err error) {
+	for i := 0; i < list.Len() && err == nil; i++ {
+		element := list.Index(i).Interface()
+		inner := reflect.ValueOf(element)
+		var v record.Value
+		if inner.Kind() == reflect.Slice && inner.Type().Elem().Kind() != reflect.Uint8 && !s.isJSON() && depth < record.MaxDimensions {
+			err = s.list(builder, inner, depth+1)
+		} else if v, err = s.scalar(element); err == nil {
+			err = builder.Add(depth, v)
 		}
-		elements[i], err = convert(inner, element, true)
 	}
-	return elements, err
+	if err != nil {
+		return err
+	}
+	return builder.End(depth, list.Len())
 }
 
-func convertText(p mapping.Place, v reflect.Value) (any, error) {
-	switch isJSON := p.Type == record.JSON || p.Type == record.JSONB; {
-	case timeLayouts[p.Type] != "":
-		if text, err := convertTime(p, v.Interface()); err == nil {
-			return text, nil
+func (s settler) isJSON() bool { return s.Type == record.JSON || s.Type == record.JSONB }
+
+// oids have pgx read a value as it would for such a column. With no oid it goes by the value's type.
+var oids = map[record.Type]uint32{
+	record.Bool: pgtype.BoolOID, record.Int16: pgtype.Int2OID, record.Int32: pgtype.Int4OID, record.Int64: pgtype.Int8OID,
+	record.Float32: pgtype.Float4OID, record.Float64: pgtype.Float8OID, record.Decimal: pgtype.NumericOID, record.Text: pgtype.TextOID,
+	record.Bytes: pgtype.ByteaOID, record.UUID: pgtype.UUIDOID, record.JSON: pgtype.JSONOID, record.JSONB: pgtype.JSONOID,
+	record.Timestamp: pgtype.TimestamptzOID, record.LocalTimestamp: pgtype.TimestampOID, record.Date: pgtype.DateOID,
+}
+
+func (s settler) scalar(given any) (record.Value, error) {
+	given, err := s.unwrap(given)
+	if given == nil || err != nil {
+		return record.Value{}, err
+	}
+	if text, ok := given.(string); ok {
+		return s.parse(text)
+	}
+	oid := oids[s.Type]
+	if s.Type != record.Literal && !s.isJSON() {
+		if wire, err := s.types.Encode(oid, pgtype.BinaryFormatCode, given, []byte{}); err == nil {
+			return s.decode(wire)
 		}
-	case p.Type == record.Decimal && (v.CanInt() || v.CanFloat() || v.Kind() == reflect.String):
-		return decimalText(fmt.Sprint(v.Interface()), p.Scale), nil
-	case v.Kind() == reflect.String && p.Type == record.UUID:
-		return strings.ToLower(v.String()), nil
+	}
+	text, err := s.types.Encode(oid, pgtype.TextFormatCode, given, []byte{})
+	switch v := reflect.ValueOf(plain(given)); {
+	case err == nil && text == nil:
+		return record.Value{}, nil
+	case err == nil:
+		return s.parse(string(text))
 	case v.Kind() == reflect.String:
-		return v.String() + strings.Repeat(" ", max(p.Width-utf8.RuneCountInString(v.String()), 0)), nil
-	case isJSON && v.Kind() == reflect.Slice && v.Type().Elem().Kind() == reflect.Uint8:
-		return string(v.Bytes()), nil
-	case isJSON:
-		text, err := json.Marshal(v.Interface())
-		return string(text), err
+		return s.parse(v.String())
 	case v.CanInt():
-		return fmt.Sprint(v.Interface()), nil
+		return s.parse(strconv.FormatInt(v.Int(), 10))
 	}
-	return v.Interface(), nil
+	return record.Value{}, fmt.Errorf("a %T does not suit the column", given)
 }
 
-// timeLayouts spell the times that are kept as strings.
-var timeLayouts = map[record.Type]string{
-	record.Date: time.DateOnly, record.LocalTimestamp: "2006-01-02T15:04:05.000000", record.Timestamp: "2006-01-02T15:04:05.000000Z",
-}
-
-// convertTime keeps the microseconds of a time that has a companion. For a column with no zone, pgx goes by the clock on the wall.
-func convertTime(p mapping.Place, value any) (_ any, err error) {
-	if text, ok := value.(string); ok {
-		layout := map[record.Type]string{record.Date: time.DateOnly, record.LocalTimestamp: time.DateTime}[p.Type]
-		if value, err = time.Parse(layout, text); err != nil {
-			value, err = time.Parse(time.RFC3339, text)
-		}
+// unwrap returns what a value stands for where pgx would not know, or would lose a part of it.
+func (s settler) unwrap(given any) (any, error) {
+	if plain(given) == nil {
+		return nil, nil
+	} else if s.Kind == mapping.KindJSON {
+		text, err := json.Marshal(given)
+		return string(text), err
 	}
-	moment, ok := value.(time.Time)
-	if !ok || err != nil {
-		return value, err
-	}
-	if _, ahead := moment.Zone(); p.Type == record.LocalTimestamp || p.Type == record.Date {
-		moment = moment.Add(time.Duration(ahead) * time.Second)
-	}
-	moment = moment.Truncate(time.Microsecond).Round(time.Duration(p.Tick) * time.Microsecond)
-	switch rest := moment.Nanosecond() / 1000 % 1000; {
-	case p.Kind == mapping.KindString:
-		return moment.UTC().Format(timeLayouts[p.Type]), nil
-	case p.Type == record.Date:
-		return moment.Truncate(24 * time.Hour), nil
-	case p.Kind == mapping.KindMicros:
-		return moment.UnixMicro(), nil
-	case p.Micros == "" && rest != 0:
-		return bson.D{{Key: "date", Value: moment}, {Key: "micros", Value: rest}}, nil
-	}
-	return moment, nil
-}
-
-// toScale rounds a half away from zero.
-func toScale(text string, scale *int) string {
-	if number, ok := new(big.Rat).SetString(text); ok && scale != nil && *scale >= 0 {
-		if digits, _ := number.FloatPrec(); digits > *scale {
-			return number.FloatString(*scale)
-		}
-	}
-	return text
-}
-
-// decimalText spells a number as PostgreSQL prints it: at its scale, with no exponent, and with no sign on a zero.
-func decimalText(text string, scale *int) string {
-	number, ok := new(big.Rat).SetString(toScale(text, scale))
-	if !ok || scale == nil && !strings.ContainsAny(text, "eE") {
-		return text
-	}
-	digits, _ := number.FloatPrec()
-	if scale != nil {
-		digits = max(*scale, 0)
-	}
-	return number.FloatString(digits)
-}
-
-func nested(value any, inArray bool) (any, error) {
-	text, err := json.Marshal(value)
-	if err != nil {
-		return nil, err
-	}
-	return mapping.NestedJSON(text, inArray)
-}
-
-// appendFields appends a column's value under each of its dotted paths.
-func appendFields(fields bson.D, c models.Column, value any) (bson.D, error) {
-	converted, err := convert(c.Place, value, false)
-	if err != nil {
-		return nil, fmt.Errorf("column %s: %w", c.Name, err)
-	}
-	fields = append(fields, bson.E{Key: c.Field, Value: converted})
-	if c.Copy != "" {
-		fields = append(fields, bson.E{Key: c.Copy, Value: converted})
-	}
-	if moment, ok := converted.(time.Time); c.Micros != "" && ok && moment.UnixMicro()%1000 != 0 {
-		fields = append(fields, bson.E{Key: c.Micros, Value: moment.UnixMicro()})
-	} else if c.Micros != "" {
-		fields = append(fields, bson.E{Key: c.Micros})
-	}
-	return fields, nil
-}
-
-// nest makes a document of values by their dotted paths.
-func nest(fields bson.D) (document bson.D) {
-	for _, f := range fields {
-		outer, _, dotted := strings.Cut(f.Key, ".")
-		if !dotted {
-			document = append(document, f)
-		} else if _, done := lookup(document, outer); !done {
-			var inner bson.D
-			for _, other := range fields {
-				if rest, within := strings.CutPrefix(other.Key, outer+"."); within {
-					inner = append(inner, bson.E{Key: rest, Value: other.Value})
-				}
-			}
-			document = append(document, bson.E{Key: outer, Value: nest(inner)})
-		}
-	}
-	return document
-}
-
-func lookup(fields bson.D, key string) (any, bool) {
-	if i := slices.IndexFunc(fields, func(f bson.E) bool { return f.Key == key }); i >= 0 {
-		return fields[i].Value, true
-	}
-	return nil, false
-}
-
-// idOf rounds the key of a new row. One that is only looked for could then find another.
-func idOf(t models.Table, row Row, round bool) (_ any, err error) {
-	var fields bson.D
-	for _, c := range keyOf(t) {
-		if scale := c.Scale; !round {
-			c.Scale, c.Tick = nil, 0
-			exact, _ := convert(c.Place, row[c.Name], false)
-			if text, ok := exact.(string); ok && toScale(text, scale) == text {
-				c.Scale = scale // It only fills the text up.
-			}
-		}
-		if fields, err = appendFields(fields, c, row[c.Name]); err != nil {
+	if valuer, ok := given.(driver.Valuer); ok && !s.isJSON() && s.Type != record.Literal {
+		var err error
+		if given, err = valuer.Value(); err != nil {
 			return nil, err
 		}
 	}
-	id, _ := lookup(nest(slices.DeleteFunc(fields, func(f bson.E) bool { return f.Value == nil })), "_id")
-	return id, nil
+	switch own := plain(given).(type) {
+	case string:
+		return own, nil
+	case time.Time:
+		if s.Type == record.Text {
+			return nil, errors.New("give a string, since the column has no form for a time")
+		}
+	case bson.DateTime:
+		return own.Time().UTC(), nil
+	case bson.Binary:
+		return own.Data, nil
+	}
+	if v := reflect.ValueOf(plain(given)); v.CanFloat() && (s.Type.IsInteger() || s.Type == record.Float32) {
+		return strconv.FormatFloat(v.Float(), 'f', -1, 64), nil
+	}
+	return given, nil
+}
+
+// decode reads PostgreSQL's binary form.
+func (s settler) decode(wire []byte) (record.Value, error) {
+	switch {
+	case wire == nil:
+		return record.Value{}, nil
+	case s.Type == record.Text:
+		return s.parse(string(wire))
+	case s.Type == record.Decimal:
+		var text string
+		if err := s.types.Scan(pgtype.NumericOID, pgtype.BinaryFormatCode, wire, &text); err != nil {
+			return record.Value{}, err
+		}
+		return s.parse(text)
+	}
+	row, err := value.Codec{Type: s.Type}.AppendResult(nil, wire)
+	if err != nil {
+		return record.Value{}, err
+	}
+	v, _ := row.Next()
+	if tick := s.Tick; tick > 0 && s.round && !record.Infinite(v.Int()) && v.Int() < math.MaxInt64-tick {
+		v = record.IntValue(record.FloorDiv(v.Int()+tick/2, tick) * tick)
+	}
+	return v, nil
+}
+
+// timeLayouts are the forms of a time's text. One with no zone is in UTC.
+var timeLayouts = []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04Z07:00", "2006-01-02T15:04", "2006-01-02T15:04:05Z07", time.DateOnly}
+
+func (s settler) parse(text string) (record.Value, error) {
+	column := record.Column{Type: s.Type, Native: "any"}
+	switch s.Type {
+	case record.Bytes:
+		return record.Value{}, errors.New("give a []byte")
+	case record.Bool:
+		if truth, err := strconv.ParseBool(text); err == nil {
+			return record.BoolValue(truth), nil
+		}
+	case record.UUID:
+		if id, err := uuid.Parse(text); err == nil {
+			return record.ValueOf(id[:]), nil
+		}
+	case record.Decimal:
+		return s.decimal(text)
+	case record.Timestamp, record.LocalTimestamp, record.Date:
+		for _, layout := range timeLayouts {
+			if moment, err := time.Parse(layout, strings.Replace(text, " ", "T", 1)); err == nil {
+				return s.scalar(moment)
+			}
+		}
+		if strings.EqualFold(strings.TrimPrefix(text, "-"), "infinity") {
+			break
+		}
+		return record.Value{}, errors.New("give a time.Time, or a text in the form of ISO 8601")
+	case record.Text, record.Literal:
+		if s.Like != "" && (!matches("^("+s.Like+")$", text) || s.Unlike != "" && matches(s.Unlike, text)) {
+			return record.Value{}, fmt.Errorf("write it as PostgreSQL prints it, in the style of %q", s.Example)
+		} else if s.Width > 0 {
+			text = strings.TrimRight(text, " ")
+			text += strings.Repeat(" ", max(s.Width-utf8.RuneCountInString(text), 0))
+		}
+	default:
+	}
+	parsed, err := column.AppendParsed(nil, []byte(text))
+	return record.ValueOf(parsed), err
+}
+
+// decimal rounds a half away from zero.
+func (s settler) decimal(text string) (record.Value, error) {
+	exact, err := record.AppendDecimal(nil, []byte(strings.TrimSpace(text)), nil)
+	number, finite := new(big.Rat).SetString(string(exact))
+	if err != nil || !finite || s.Scale == nil {
+		return record.ValueOf(exact), err
+	}
+	unit, _ := new(big.Rat).SetString(fmt.Sprint("1e", -*s.Scale))
+	units := number.Quo(number, unit)
+	if !s.round && !units.IsInt() {
+		return record.ValueOf(exact), nil
+	}
+	scaled, err := record.AppendDecimal(nil, fmt.Append(nil, units.FloatString(0), "e", strconv.Itoa(-*s.Scale)), s.Scale)
+	return record.ValueOf(scaled), err
+}
+
+// patterns has a *regexp.Regexp for each text of the models that has been met.
+var patterns sync.Map
+
+func matches(pattern, text string) bool {
+	compiled, met := patterns.Load(pattern)
+	if !met {
+		compiled, _ = patterns.LoadOrStore(pattern, regexp.MustCompile(pattern))
+	}
+	return compiled.(*regexp.Regexp).MatchString(text)
 }

@@ -13,7 +13,7 @@ export class OutcomeUnknown extends Error {
   override name = "OutcomeUnknown";
 }
 
-/** Another row has a value that claims keep unique. It stands for a duplicate key. */
+/** Another row has a key or a unique value. The transaction cannot go on. */
 export class ValueTaken extends TidemarkError {
   override name = "ValueTaken";
 }

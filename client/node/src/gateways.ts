@@ -6,6 +6,21 @@ interface Route {
   revision: number;
   live: Side;
   cut_off?: boolean;
+  final?: boolean;
+}
+
+/** A gateway's answer to a question that was sent at `asked`. */
+interface Known extends Route {
+  asked: number;
+  /** When to ask again, in the background. */
+  due: number;
+  unanswered?: boolean;
+}
+
+/** The side to use. With `expired` it is the source, as the gateways said before they fell silent. */
+export interface Way {
+  side: Side;
+  expired: boolean;
 }
 
 interface Block {
@@ -15,19 +30,25 @@ interface Block {
 }
 
 const routeMs = 1000;
+// A rollback that cannot close the target waits for the routes' life to end.
+const routeLifeMs = 2000;
+const renewMs = routeLifeMs / 2;
 const numbersMs = 5000;
 // A block that lasts less than busyMs is followed by one of twice its size. One that is older than staleMs is dropped.
 const busyMs = 1000;
 const staleMs = 10_000;
 const largestBlock = 10_000;
 
-/** Says which side is live, and gives numbers. */
-export type Router = Pick<Gateways, "side" | "doubt" | "number">;
+export const noRoute = "no gateway can say which side is live";
 
-/** Asks the gateways for routes and numbers. A route is only a hint, so it is kept until a side refuses. */
+const isExpired = (route: Known) => !route.final && performance.now() - route.asked > routeLifeMs;
+
+/** Says which side is live, and gives numbers. */
+export type Router = Pick<Gateways, "side" | "number">;
+
+/** Asks the gateways for routes and numbers. */
 export class Gateways {
-  private readonly routes = new Map<string, Route>();
-  private readonly doubted = new Set<string>();
+  private readonly routes = new Map<string, Known>();
   private readonly blocks = new Map<string, Block>();
 
   constructor(
@@ -36,35 +57,44 @@ export class Gateways {
     private readonly send: typeof fetch,
   ) {}
 
-  async side(tables: string[]): Promise<Side> {
-    const [first, ...others] = await Promise.all(tables.map((table) => this.route(table)));
+  /** With `afresh` it asks the gateways first. */
+  async side(tables: string[], afresh: boolean): Promise<Way> {
+    const [first, ...others] = await Promise.all(tables.map((table) => this.route(table, afresh)));
     if (!first) throw new TidemarkError("a transaction must name its tables");
     if (others.some((route) => route.revision !== first.revision && route.live !== first.live)) {
       throw new Unavailable("the route is changing");
     }
     if (others.some((route) => route.live !== first.live)) throw new TidemarkError(`no one side has all of ${tables.join(", ")}`);
-    return first.live;
+    const expired = [first, ...others].some(isExpired);
+    if (expired && first.live !== "source") throw new Unavailable(noRoute);
+    return { side: first.live, expired };
   }
 
-  /** Has the next transaction ask again. It goes by the old route if no gateway answers. */
-  doubt(tables: string[]): void {
-    for (const table of tables) this.doubted.add(table);
-  }
-
-  private async route(table: string): Promise<Route> {
+  private async route(table: string, afresh: boolean): Promise<Known> {
     const known = this.routes.get(table);
-    if (known && !this.doubted.delete(table)) return known;
-    const answers: Route[] = [];
+    if (!known || afresh || (isExpired(known) && !known.unanswered)) return this.renew(table);
+    if (!known.final && performance.now() > known.due) {
+      known.due = Number.POSITIVE_INFINITY;
+      this.renew(table).catch(() => {}); // Whoever finds the route expired asks again.
+    }
+    return known;
+  }
+
+  /** Returns the old route if no gateway answers. */
+  private async renew(table: string): Promise<Known> {
+    const answers: Known[] = [];
     try {
-      await this.ask(`/v1/route?table=${encodeURIComponent(table)}`, routeMs, {}, (text) => {
+      await this.ask(`/v1/route?table=${encodeURIComponent(table)}`, routeMs, {}, (text, asked) => {
         const route = JSON.parse(text) as Route;
-        answers.push(route);
+        answers.push({ ...route, asked, due: asked + renewMs });
         return !route.cut_off;
       });
     } catch (error) {
-      if (!(error instanceof Unavailable) || !(known ?? answers[0])) throw error;
+      const [old, unanswered] = [this.routes.get(table), error instanceof Unavailable];
+      if (old) Object.assign(old, { due: performance.now() + renewMs, unanswered });
+      if (!unanswered || !(old ?? answers[0])) throw error;
     }
-    const route = answers.find((answer) => !answer.cut_off) ?? answers[0] ?? (known as Route);
+    const route = answers.find((answer) => !answer.cut_off) ?? answers[0] ?? (this.routes.get(table) as Known);
     this.routes.set(table, route);
     return route;
   }
@@ -93,14 +123,15 @@ export class Gateways {
   }
 
   /** Asks one gateway after another until take accepts an answer. That gateway is asked first the next time. */
-  private async ask(path: string, ms: number, request: RequestInit, take: (text: string) => boolean): Promise<void> {
+  private async ask(path: string, ms: number, request: RequestInit, take: (text: string, asked: number) => boolean): Promise<void> {
     let cause: unknown;
     for (const url of this.urls) {
       try {
+        const asked = performance.now();
         const response = await this.send(url.replace(/\/$/, "") + path, { ...request, signal: AbortSignal.timeout(ms) });
         const text = await response.text();
         if (!response.ok) throw new (response.status < 500 ? TidemarkError : Unavailable)(`${url}: ${text.trim()}`);
-        if (take(text)) {
+        if (take(text, asked)) {
           this.urls = [url, ...this.urls.filter((other) => other !== url)];
           return;
         }

@@ -12,7 +12,6 @@ export interface Table {
   collection: string;
   columns: Column[];
   claims: Claim[];
-  omitNulls: boolean;
   unwritable?: string;
 }
 
@@ -22,16 +21,27 @@ export interface Column {
   field: string;
   kind: string;
   element?: string;
-  /** That of its values, or of its elements. Models of an earlier release lack it and the next three. */
-  type?: string;
+  /** That of its values, or of its elements. */
+  type: string;
   scale?: number;
   tick?: number;
   width?: number;
+  padded?: boolean;
+  like?: string;
+  unlike?: string;
+  example?: string;
+  notNull?: boolean;
+  omitsNull?: boolean;
+  refusal?: string;
   copy?: string;
   micros?: string;
+  exact?: string;
   constant?: string;
   default?: string;
   sequence?: string;
+  zone?: string;
+  generated?: boolean;
+  inputs?: string[];
 }
 
 export interface Claim {
@@ -56,6 +66,20 @@ export function given(table: Table, row: Row): Column[] {
   return table.columns.filter((column) => row[column.name] !== undefined);
 }
 
+/** Returns those of them that PostgreSQL does not compute itself. */
+export function stored(table: Table, row: Row): Column[] {
+  return given(table, row).filter((column) => !column.generated);
+}
+
+export function checkUpdate(table: Table, values: Row): void {
+  const set = given(table, values);
+  if (stored(table, values).length === 0 || set.some((column) => column.key)) {
+    throw new TidemarkError("an update sets columns outside the key, and not only generated ones");
+  }
+  const stale = table.columns.find((column) => !set.includes(column) && set.some(({ name }) => column.inputs?.includes(name)));
+  if (stale) throw new TidemarkError(`only PostgreSQL can compute ${table.sql}.${stale.name}, so give its new value too`);
+}
+
 /** Returns the columns of the primary key, all of which the row must give. */
 export function keyOf(table: Table, row: Row): Column[] {
   const key = table.columns.filter((column) => column.key);
@@ -64,15 +88,20 @@ export function keyOf(table: Table, row: Row): Column[] {
   return key;
 }
 
+export type Verdict = "stop" | "retry" | "unknown";
+
 /** One try at a transaction, on one side. */
 export interface Try {
-  begin(): Promise<void>;
+  /** With `expired`, no gateway has said of late that this side is live. */
+  begin(expired: boolean): Promise<void>;
   insert(name: string, table: Table, row: Row): Promise<Filled>;
   /** Inserts a row unless its key is there. If it is, the commit waits until no failover can undo that row. */
   insertOnce(name: string, table: Table, row: Row): Promise<Filled | undefined>;
   update(table: Table, key: Row, values: Row): Promise<boolean>;
+  /** Runs the work. A part of it that is still under way after that can use the try no more, since it would commit by itself. */
+  run<T>(work: () => Promise<T>, patienceMs: number): Promise<T>;
   commit(): Promise<void>;
   /** Ends a try that has failed, and says what may follow. */
-  fail(error: unknown, committing: boolean): Promise<"stop" | "retry" | "unknown">;
+  fail(error: unknown, committing: boolean): Promise<Verdict>;
   end(): Promise<void>;
 }

@@ -1,6 +1,6 @@
 import type { Db } from "mongodb";
 import { TidemarkError } from "./errors.js";
-import type { Router, Side } from "./gateways.js";
+import type { Router, Way } from "./gateways.js";
 
 /** Stands in for the gateways in the scratch database of `tidemark rehearse`, which has counters of its own. */
 export class Rehearsal implements Router {
@@ -12,13 +12,11 @@ export class Rehearsal implements Router {
     return this.db.collection<{ _id: string; open?: boolean; last: bigint }>("_tidemark.rehearsal");
   }
 
-  async side(): Promise<Side> {
+  async side(): Promise<Way> {
     this.open ||= (await this.mark.findOne({ _id: "rehearsal", open: true })) !== null;
     if (!this.open) throw new TidemarkError(`the database ${this.db.databaseName} has no rehearsal`);
-    return "target";
+    return { side: "target", expired: false };
   }
-
-  doubt(): void {}
 
   async number(_table: string, sequence: string): Promise<bigint> {
     const options = { returnDocument: "after", useBigInt64: true, promoteLongs: true, promoteValues: true } as const;

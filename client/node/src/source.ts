@@ -1,6 +1,7 @@
 import type { Pool, PoolClient } from "pg";
-import { TidemarkError, Unavailable } from "./errors.js";
-import { type Column, type Filled, given, keyOf, type Row, type Table, type Try } from "./models.js";
+import { TidemarkError, Unavailable, ValueTaken } from "./errors.js";
+import { noRoute } from "./gateways.js";
+import { type Column, type Filled, keyOf, type Row, stored, type Table, type Try, type Verdict } from "./models.js";
 
 // The fence's refusal, a conflict, a standby, a full server, a lost connection and a shutdown.
 const passing = /^(42501|40001|40P01|25006|53300|08|57P)/;
@@ -8,25 +9,62 @@ const passing = /^(42501|40001|40P01|25006|53300|08|57P)/;
 const refused = /^(22|23|40001|40P01|42|P0)/;
 
 const quote = (column: Column) => `"${column.name.replaceAll('"', '""')}"`;
-const codeOf = (error: unknown) => (error instanceof Error && "severity" in error && "code" in error ? String(error.code) : undefined);
+const equal = (columns: Column[], first: number) => columns.map((c, i) => `${quote(c)} = $${first + i}`);
 const ignore = () => {};
+
+function codeOf(error: unknown): string | undefined {
+  if (error instanceof ValueTaken) return codeOf(error.cause);
+  return error instanceof Error && "severity" in error && "code" in error ? String(error.code) : undefined;
+}
 
 /** A try on PostgreSQL. */
 export class SourceTry implements Try {
+  readonly side = "source";
   private connection: PoolClient | undefined;
   private broken = false;
+  private over = false;
 
-  constructor(private readonly pool: Pool) {}
+  constructor(
+    private readonly pool: Pool,
+    private readonly tables: Table[],
+  ) {}
 
+  /** The connection, for as long as the work runs. */
   get sql(): PoolClient {
+    const query = (...args: unknown[]) => {
+      if (this.over) throw new TidemarkError("the transaction has ended");
+      return Reflect.apply(this.own.query, this.own, args);
+    };
+    return new Proxy(this.own, { get: (connection, name) => (name === "query" ? query : Reflect.get(connection, name)) });
+  }
+
+  private get own(): PoolClient {
     if (!this.connection) throw new TidemarkError("the transaction has ended");
     return this.connection;
   }
 
-  async begin(): Promise<void> {
+  async run<T>(work: () => Promise<T>): Promise<T> {
+    try {
+      return await work();
+    } finally {
+      this.over = true;
+    }
+  }
+
+  async begin(expired: boolean): Promise<void> {
     this.connection = await this.pool.connect();
     this.connection.on("error", ignore); // The query under way fails too.
     await this.sql.query("BEGIN");
+    if (!expired) return;
+    // A login that may write shows that the source is open. A reader may also read it when it is closed.
+    const writable = "SELECT FROM unnest($1::text[]) t WHERE has_table_privilege(t, 'INSERT, UPDATE, DELETE')";
+    if (!(await this.sql.query(writable, [this.tables.map((table) => table.sql)])).rowCount) throw new Unavailable(noRoute);
+  }
+
+  private write(statement: string, values: unknown[], sql = this.sql) {
+    return sql.query(statement, values).catch((cause) => {
+      throw codeOf(cause) === "23505" ? new ValueTaken(`another row has the value under ${cause.constraint}`, { cause }) : cause;
+    });
   }
 
   async insert(_name: string, table: Table, row: Row): Promise<Filled> {
@@ -34,20 +72,37 @@ export class SourceTry implements Try {
   }
 
   async insertOnce(_name: string, table: Table, row: Row): Promise<Filled | undefined> {
-    const filled = await this.insertWith(table, row, `ON CONFLICT (${keyOf(table, row).map(quote)}) DO NOTHING`);
+    const key = keyOf(table, row);
+    let failure: unknown;
+    try {
+      const filled = await this.insertWith(table, row, `ON CONFLICT (${key.map(quote)}) DO NOTHING`);
+      if (filled) return filled;
+    } catch (error) {
+      if (passing.test(codeOf(error) ?? "08")) throw error;
+      failure = error;
+    }
+    // The table's triggers have run before the key was met. They may have written, or have refused what was applied before.
+    await this.sql.query("ROLLBACK AND CHAIN");
     // A commit waits for a synchronous standby only if it has logged something.
-    if (!filled) await this.sql.query("SELECT pg_logical_emit_message(true, 'tidemark answer', '')");
-    return filled;
+    const found = await this.sql.query(
+      `SELECT pg_logical_emit_message(true, 'tidemark answer', '') FROM ${table.sql} WHERE ${equal(key, 1).join(" AND ")}`,
+      key.map((c) => row[c.name]),
+    );
+    if (found.rowCount) return undefined;
+    throw (
+      failure ??
+      new TidemarkError(`${table.sql} neither took the row of once nor shows its key, as if a trigger or a policy were in the way`)
+    );
   }
 
   private async insertWith(table: Table, row: Row, clause: string): Promise<Filled | undefined> {
-    const columns = given(table, row);
+    const columns = stored(table, row);
     const drawn = table.columns.filter((c) => !columns.includes(c) && (c.default === "number" || c.default === "uuid"));
     const values = columns.length
       ? `(${columns.map(quote)}) OVERRIDING SYSTEM VALUE VALUES (${columns.map((_, i) => `$${i + 1}`)})`
       : "DEFAULT VALUES";
     const returning = drawn.length ? `RETURNING ${drawn.map((c) => `${quote(c)}::text`)}` : "";
-    const result = await this.sql.query(
+    const result = await this.write(
       `INSERT INTO ${table.sql} ${values} ${clause} ${returning}`,
       columns.map((c) => row[c.name]),
     );
@@ -56,10 +111,9 @@ export class SourceTry implements Try {
   }
 
   async update(table: Table, key: Row, values: Row): Promise<boolean> {
-    const set = given(table, values);
+    const set = stored(table, values);
     const where = keyOf(table, key);
-    const equal = (columns: Column[], first: number) => columns.map((c, i) => `${quote(c)} = $${first + i}`);
-    const result = await this.sql.query(`UPDATE ${table.sql} SET ${equal(set, 1)} WHERE ${equal(where, set.length + 1).join(" AND ")}`, [
+    const result = await this.write(`UPDATE ${table.sql} SET ${equal(set, 1)} WHERE ${equal(where, set.length + 1).join(" AND ")}`, [
       ...set.map((c) => values[c.name]),
       ...where.map((c) => key[c.name]),
     ]);
@@ -67,18 +121,18 @@ export class SourceTry implements Try {
   }
 
   async commit(): Promise<void> {
-    const { command } = await this.sql.query("COMMIT");
+    const { command } = await this.write("COMMIT", [], this.own);
     if (command !== "COMMIT") throw new TidemarkError("a statement failed and its error was caught, so the transaction was rolled back");
   }
 
-  async fail(error: unknown, committing: boolean): Promise<"stop" | "retry" | "unknown"> {
+  async fail(error: unknown, committing: boolean): Promise<Verdict> {
     const code = codeOf(error);
     if (!this.connection) return code === undefined || passing.test(code) ? "retry" : "stop";
     if (committing && !(error instanceof TidemarkError) && !refused.test(code ?? "")) {
       this.broken = true;
       return "unknown";
     }
-    this.broken = await this.sql.query("ROLLBACK").then(
+    this.broken = await this.own.query("ROLLBACK").then(
       () => code === "25006",
       () => true,
     );

@@ -1,116 +1,101 @@
 import { randomInt, randomUUID } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
 import {
-  BSON,
   type ClientSession,
   type Collection,
   type Db,
-  Decimal128,
   type Document,
-  Double,
   MongoError,
   MongoNetworkError,
   MongoOperationTimeoutError,
+  MongoServerError,
   MongoServerSelectionError,
   Timestamp,
-  UUID,
 } from "mongodb";
+import { constantOf, type Fields, fieldsOf, idOf, nest, whole } from "./documents.js";
 import { TidemarkError, Unavailable, ValueTaken } from "./errors.js";
 import type { Router } from "./gateways.js";
-import { type Claim, type Column, type Filled, given, keyOf, type Row, type Table, type Try } from "./models.js";
-import { momentOf, settle } from "./values.js";
+import { type Claim, type Column, type Filled, given, type Row, type Table, type Try, type Verdict } from "./models.js";
+import { durable, type Present, release, releaseMs, stepMs } from "./shards.js";
+import { now } from "./times.js";
+import { settle } from "./values.js";
 
-const stepMs = 10_000;
 // The fence's refusals, what it ends, timeouts and a failover.
-const passing = new Set([13, 371, 11601, 251, 237, 43, 175, 50, 262, 6, 7, 89, 91, 133, 189, 9001, 10107, 11600, 11602, 13435, 13436]);
+const passing = new Set([13, 371, 11601, 251, 237, 43, 175, 50, 262, 6, 7, 89, 91, 64, 133, 189, 9001, 10107, 11600, 11602, 13435, 13436]);
 
-// Reads give each long as a bigint, whatever the client's own settings are.
-const exact = { useBigInt64: true, promoteLongs: true, promoteValues: true };
+// Reads give each value back as it is stored, whatever the client's own settings are.
+const exact = { useBigInt64: true, promoteLongs: true, promoteValues: true, promoteBuffers: false, raw: false };
 
-/** Values by their dotted paths. */
-type Fields = Map<string, unknown>;
+const [duplicateKey, noSuchTransaction] = [11000, 251];
+const ignore = () => {};
 
-/** Spells the names within a JSON value as the copy does. */
-function escapeNames(_name: string, value: unknown): unknown {
-  if (typeof value !== "object" || value === null || Array.isArray(value)) return value;
-  const code = (mark: string) => `%${mark.charCodeAt(0).toString(16).toUpperCase()}`;
-  return new Map(Object.entries(value).map(([name, inner]) => [name.replace(/^\$|\.|%(?=2[E45])/g, code), inner]));
-}
+const codeOf = (error: unknown) => (error instanceof MongoError ? Number(error.code) : Number.NaN);
+const isTransient = (error: unknown) => error instanceof MongoError && error.hasErrorLabel("TransientTransactionError");
 
-/** Returns a settled value as a document holds it. */
-function convert(kind: string | undefined, value: unknown, element?: string): unknown {
-  const scalar = typeof value === "string" || typeof value === "number" || typeof value === "bigint";
-  if (value === null) return null;
-  if (Array.isArray(value) && kind === "array") return value.map((v) => convert(Array.isArray(v) ? kind : element, v, element));
-  if (kind === "json") return JSON.parse(value as string, escapeNames);
-  if (kind === "micros" && typeof value !== "number" && typeof value !== "bigint") return momentOf(value).micros;
-  if (kind === "date") {
-    const { date, rest } = momentOf(value);
-    return rest ? { date, micros: rest } : date;
-  }
-  if (!scalar) return value;
-  switch (kind) {
-    case "long":
-      if (BigInt.asIntN(64, BigInt(value)) !== BigInt(value)) throw new TidemarkError(`${value} does not fit in 64 bits`);
-      return BigInt(value);
-    case "int":
-      return Number(value);
-    case "double":
-      return new Double(Number(value));
-    case "decimal":
-      return Decimal128.fromString(String(value));
-    case "uuid":
-      return new UUID(String(value));
-    case "string":
-      return String(value);
-    default:
-      return value;
-  }
-}
-
-/** Returns a column's value under each of its paths. A companion that is not needed is null. */
-function fieldsOf(column: Column, value: unknown): [string, unknown][] {
-  const moment = column.micros && value !== null ? momentOf(value) : undefined;
-  const held = moment ? moment.date : convert(column.kind, value, column.element);
-  const fields: [string, unknown][] = [[column.field, held]];
-  if (column.copy) fields.push([column.copy, held]);
-  if (column.micros) fields.push([column.micros, moment?.rest ? moment.micros : null]);
-  return fields;
-}
-
-function nest(fields: Fields): Document {
-  const document: Document = Object.create(null);
-  for (const [path, value] of fields) {
-    const names = path.split(".");
-    const last = names.pop() as string;
-    let parent = document;
-    for (const name of names) parent = parent[name] ??= Object.create(null);
-    parent[last] = value;
-  }
-  return document;
-}
-
-function idOf(table: Table, row: Row): unknown {
-  const fields = keyOf(table, row).flatMap((c) => fieldsOf(c, row[c.name]));
-  return nest(new Map(fields.filter(([, value]) => value !== null)))._id;
+function passes(error: unknown): boolean {
+  const lost = [Unavailable, MongoNetworkError, MongoOperationTimeoutError, MongoServerSelectionError];
+  return isTransient(error) || lost.some((type) => error instanceof type) || passing.has(codeOf(error));
 }
 
 /** A try on MongoDB. */
 export class TargetTry implements Try {
+  readonly side = "target";
   readonly db: Db;
+  /** The session, which has ended as soon as the work has. */
   readonly session: ClientSession;
-  /** The claim has been taken from its holder by then, so the transaction may not commit, even if the work catches this. */
-  private taken: ValueTaken | undefined;
+  private readonly own: ClientSession;
+  private over = false;
+  private silence: NodeJS.Timeout | undefined;
+  /** Those of each call. */
+  private readonly options: { session: ClientSession; maxTimeMS: number };
+  /** The transaction may not commit after this, even if the work catches it: a claim has been taken from its holder by then. */
+  private taken: unknown;
+  /** An abort may not reach all of its shards. */
+  private adrift = false;
 
   constructor(
     database: Db,
+    private readonly tables: Table[],
     private readonly gateways: Router,
+    private readonly present: Present,
   ) {
-    this.db = database.client.db(database.databaseName, { timeoutMS: stepMs });
-    this.session = database.client.startSession();
+    this.db = database.client.db(database.databaseName);
+    this.own = database.client.startSession();
+    this.session = new Proxy(this.own, {
+      get: (session, name) => {
+        if (name !== "hasEnded") return Reflect.get(session, name);
+        this.silence?.refresh(); // The driver asks before it sends a command.
+        return this.over || session.hasEnded;
+      },
+    });
+    this.options = { session: this.session, maxTimeMS: stepMs };
   }
 
   async begin(): Promise<void> {
-    this.session.startTransaction({ readConcern: "snapshot", readPreference: "primary", writeConcern: { w: "majority", journal: true } });
+    await this.present.catchUp(this.tables.map((table) => table.collection));
+    this.own.startTransaction({ readConcern: "snapshot", ...durable });
+  }
+
+  /** The driver has no limit for a call, so work that makes no further one in time is given up. */
+  async run<T>(work: () => Promise<T>, patienceMs: number): Promise<T> {
+    const silent = new Promise<never>((_, reject) => {
+      this.silence = setTimeout(() => reject(new Unavailable(`the work has stood still for ${patienceMs} ms`)), patienceMs);
+    });
+    try {
+      return await Promise.race([work(), silent]);
+    } finally {
+      clearTimeout(this.silence);
+      [this.over, this.silence] = [true, undefined];
+    }
+  }
+
+  /** Returns a write's result, with a duplicate as ValueTaken. */
+  private written<T>(write: Promise<T>): Promise<T> {
+    return write.catch((cause) => {
+      if (codeOf(cause) !== duplicateKey) throw cause;
+      this.taken = new ValueTaken("another row has the key or a unique value", { cause });
+      throw this.taken;
+    });
   }
 
   private rows(table: Table): Collection<Document & { _id: never }> {
@@ -119,21 +104,22 @@ export class TargetTry implements Try {
   }
 
   private find(table: Table, filter: Document): Promise<Document | null> {
-    return this.rows(table).findOne(filter, { session: this.session, ...exact });
+    return this.rows(table).findOne(filter, { ...this.options, ...exact });
   }
 
   private async fill(name: string, table: Table, column: Column, filled: Filled): Promise<[string, unknown][]> {
+    const made = (value: unknown) => fieldsOf(column, settle(table, { [column.name]: value })[column.name]);
     switch (column.default) {
-      case undefined: {
-        const constant = column.constant ? BSON.EJSON.parse(column.constant, { relaxed: false }).v : null;
-        return [column.field, column.copy ?? column.field].map((path) => [path, constant]);
-      }
+      case undefined:
+        if (column.constant) return constantOf(column.constant);
+        if (column.notNull) throw new TidemarkError(`${name}.${column.name} has no default, so give its value`);
+        return [[column.field, null]];
       case "now":
-        return fieldsOf(column, settle(table, { [column.name]: new Date().toISOString() })[column.name]);
+        return made(now(column.zone));
       case "number":
       case "uuid":
         filled[column.name] = column.sequence ? await this.gateways.number(name, column.sequence) : randomUUID();
-        return fieldsOf(column, filled[column.name]);
+        return made(filled[column.name]);
       default:
         throw new TidemarkError(`only PostgreSQL can compute ${name}.${column.name}, so give its value`);
     }
@@ -145,12 +131,12 @@ export class TargetTry implements Try {
     const fields: Fields = new Map();
     for (const c of table.columns) {
       for (const [path, value] of columns.includes(c) ? fieldsOf(c, row[c.name]) : await this.fill(name, table, c, filled)) {
-        if (value !== null || (path === c.field && !table.omitNulls)) fields.set(path, value);
+        if (value !== null || (path === c.field && !c.omitsNull)) fields.set(path, value);
       }
     }
     const document = nest(fields);
     if (table.claims.length === 0) {
-      await this.rows(table).insertOne(document as never, { session: this.session });
+      await this.written(this.rows(table).insertOne(document as never, this.options));
       return filled;
     }
     for (const claim of table.claims) fields.set(claim.receipt, await this.take(table, claim, document._id, (path) => fields.get(path)));
@@ -169,7 +155,7 @@ export class TargetTry implements Try {
     const claims = table.claims.filter((claim) => [...claim.fields, ...claim.present, ...claim.absent].some((path) => fields.has(path)));
     if (claims.length === 0) {
       const $set = Object.fromEntries(fields);
-      return (await this.rows(table).updateOne({ _id: { $eq: _id } } as Document, { $set }, { session: this.session })).matchedCount > 0;
+      return (await this.written(this.rows(table).updateOne({ _id: { $eq: _id } } as Document, { $set }, this.options))).matchedCount > 0;
     }
     const old = await this.find(table, { _id: { $eq: _id } });
     if (!old) return false;
@@ -183,44 +169,51 @@ export class TargetTry implements Try {
     const literals = [...fields].filter(([path]) => !/^_id($|\.)/.test(path)).map(([path, value]) => [path, { $literal: value }]);
     const blank = { input: "$$ROOT", field: "_tidemark_blank.ts", value: new Timestamp(0n) };
     const pipeline = [{ $set: Object.fromEntries(literals) }, { $replaceWith: { $setField: blank } }];
-    await this.rows(table).updateOne(filter, pipeline, { session: this.session, upsert });
+    await this.written(this.rows(table).updateOne(filter, pipeline, { ...this.options, upsert }));
   }
 
   /** Takes a document's claim, and returns its receipt. That is null if the rule does not cover it. */
   private async take(table: Table, claim: Claim, id: unknown, at: (path: string) => unknown): Promise<unknown> {
     if (claim.present.some((path) => at(path) == null) || claim.absent.some((path) => at(path) != null)) return null;
-    const parts = claim.fields.map((path) => at(path) ?? null);
+    const parts = claim.fields.map((path) => whole(at(path) ?? null));
     const value = parts.length === 1 ? parts[0] : { ...parts };
     const claims = this.db.collection<Document & { _id: never }>(claim.collection);
-    const { session } = this;
-    if (!(await claims.findOne({ _id: { _tidemark_complete: randomInt(256) } } as Document, { session }))) {
+    if (!(await claims.findOne({ _id: { _tidemark_complete: randomInt(256) } } as Document, this.options))) {
       throw new Unavailable(`the claims of ${claim.rule} are being filled in`);
     }
     const take: Document = { $set: { owner: id }, $inc: { takes: 1 } };
-    const old = await claims.findOneAndUpdate({ _id: { $eq: value } } as Document, take, { session, upsert: true, ...exact });
-    if (old && (await this.find(table, { _id: { $eq: old.owner, $ne: id }, [claim.receipt]: [old.owner, value] }))) {
-      this.taken = new ValueTaken(`another row has the value under ${claim.rule}`);
-      throw this.taken;
+    const old = await claims.findOneAndUpdate({ _id: { $eq: value } } as Document, take, { ...this.options, upsert: true, ...exact });
+    try {
+      if (old && (await this.find(table, { _id: { $eq: whole(old.owner), $ne: id }, [claim.receipt]: [old.owner, value] }))) {
+        throw new ValueTaken(`another row has the value under ${claim.rule}`);
+      }
+    } catch (error) {
+      this.taken = error;
+      throw error;
     }
     return [id, value];
   }
 
   async commit(): Promise<void> {
     if (this.taken) throw this.taken;
-    await this.session.commitTransaction({ timeoutMS: stepMs });
+    await this.own.commitTransaction();
   }
 
-  async fail(error: unknown, committing: boolean): Promise<"stop" | "retry" | "unknown"> {
-    if (error instanceof MongoError && error.hasErrorLabel("TransientTransactionError")) return "retry";
-    if (committing && !this.taken) return "unknown";
-    const lost = [Unavailable, MongoNetworkError, MongoOperationTimeoutError, MongoServerSelectionError].some(
-      (type) => error instanceof type,
-    );
-    return lost || (error instanceof MongoError && passing.has(Number(error.code))) ? "retry" : "stop";
+  async fail(error: unknown, committing: boolean): Promise<Verdict> {
+    const answered = error instanceof ValueTaken || (error instanceof MongoServerError && ![50, 262].includes(codeOf(error)));
+    this.adrift = (committing && !this.taken) || (this.own.inTransaction() && !answered);
+    if (this.taken instanceof ValueTaken && codeOf(error) === noSuchTransaction) return "stop"; // The duplicate has ended the transaction.
+    if (committing && !this.taken && !isTransient(error)) return "unknown";
+    return passes(error) ? "retry" : "stop";
   }
 
-  /** The driver aborts the transaction, unless its commit has been sent. */
+  /** Aborts, unless the commit has been sent. What a lost server holds up goes on in the background. */
   async end(): Promise<void> {
-    await this.session.endSession({ timeoutMS: stepMs }).catch(() => {});
+    const { db, own: session, tables } = this;
+    const aborted = session.inTransaction() ? session.abortTransaction().catch(ignore) : undefined;
+    const locked = tables.flatMap((table) => [table.collection, ...table.claims.map((claim) => claim.collection)]);
+    const released = this.adrift ? Promise.resolve(aborted).then(() => release(db, session, locked, passes)) : Promise.resolve(aborted);
+    released.finally(() => session.endSession()).catch(ignore);
+    if (aborted) await Promise.race([aborted, sleep(releaseMs, null, { ref: false })]);
   }
 }

@@ -1,131 +1,129 @@
-// A driver and PostgreSQL round a value, or give it a zone. Here that is done first, so that either side gets the same row.
-import pg from "pg";
+// A driver and PostgreSQL read, round and respell a value. Here that is done first, so that either side gets the same row, or neither does.
 import { TidemarkError } from "./errors.js";
 import { type Column, given, keyOf, type Row, type Table } from "./models.js";
+import { settleTime } from "./times.js";
 
-const below = (n: bigint, step: bigint) => n - (((n % step) + step) % step);
+const decimal = /^([+-]?)(?=\.?\d)(\d*)(?:\.(\d*))?(?:e([+-]?\d{1,4}))?$/i;
+const special = /^(NaN|-?Infinity)$/;
+const mostDimensions = 6;
 
-/** A time, in microseconds since 1970. A Date has only milliseconds. */
-export class Moment {
-  constructor(readonly micros: bigint) {}
-
-  get date(): Date {
-    return new Date(Number(below(this.micros, 1000n) / 1000n));
-  }
-
-  /** The microseconds that the date lacks. */
-  get rest(): number {
-    return Number(this.micros - below(this.micros, 1000n));
-  }
-
-  toPostgres(): string {
-    return this.date
-      .toISOString()
-      .replace(/^\+0*/, "")
-      .replace("Z", `${String(this.rest).padStart(3, "0")}Z`);
-  }
+function refuse(why: string): never {
+  throw new TidemarkError(why);
 }
 
-const isoTime = /^(\d{4}-\d\d-\d\d)(?:[T ](\d\d:\d\d)(?:(:\d\d)(\.\d+)?)? ?(?:Z|([+-])(\d\d):?(\d\d)?)?)?$/;
+/** Returns the text of a string, a number or a boolean. */
+function textOf(value: unknown): string {
+  return ["string", "number", "bigint", "boolean"].includes(typeof value) ? String(value) : refuse("give a string or a number");
+}
 
-/** Reads a Date or a text. Without `zoned` it goes by the clock on the wall, as the driver has PostgreSQL do. */
-export function momentOf(value: unknown, zoned = true): Moment {
-  if (value instanceof Moment) return value;
-  if (value instanceof Date && !Number.isNaN(value.getTime())) {
-    const behind = zoned || pg.defaults.parseInputDatesAsUTC ? 0 : Math.round(value.getTimezoneOffset() * 60_000);
-    return new Moment(BigInt(value.getTime() - behind) * 1000n);
+/** Spells a number as PostgreSQL prints it. It rounds a half away from zero, or else drops no digit but a zero. */
+function decimalText(text: string, scale: number | undefined, round: boolean): string {
+  const [, sign, whole, fraction = "", exponent = 0] = decimal.exec(text.trim()) ?? refuse("the value is no number");
+  let [digits, places] = [BigInt(whole + fraction), fraction.length - Number(exponent)];
+  if (scale !== undefined && places > scale) {
+    const unit = 10n ** BigInt(places - scale);
+    if (round || digits % unit === 0n) [digits, places] = [(digits + unit / 2n) / unit, scale];
   }
-  const [, day, time = "00:00", second = ":00", fraction = 0, sign = "+", hours = 0, minutes = 0] = isoTime.exec(String(value)) ?? [];
-  const wall = `${day}T${time}${second}.000Z`;
-  if (new Date(wall).toJSON() !== wall) throw new TidemarkError("a time must be a valid Date, or a text in the form of ISO 8601");
-  const ahead = zoned ? Number(`${sign}1`) * (Number(hours) * 60 + Number(minutes)) * 60_000 : 0;
-  return new Moment(BigInt(Date.parse(wall) - ahead) * 1000n + BigInt(Math.round(Number(fraction) * 1e6)));
+  const shown = Math.max(places, scale ?? 0, 0);
+  const all = String(digits * 10n ** BigInt(shown - places)).padStart(shown + 1, "0");
+  return (sign === "-" && digits ? "-" : "") + (shown ? `${all.slice(0, -shown)}.${all.slice(-shown)}` : all);
 }
 
-function settleTime(column: Column, value: unknown, round: boolean): Moment {
-  const { micros } = momentOf(value, column.type === "timestamp");
-  const tick = BigInt((round && column.tick) || 1);
-  return new Moment(column.type === "date" ? below(micros, 86_400_000_000n) : below(micros + tick / 2n, tick));
+function settleInteger(text: string, bits: number): bigint {
+  const digits = decimalText(text, 0, false);
+  if (digits.includes(".")) refuse("the number is not an integer");
+  return BigInt.asIntN(bits, BigInt(digits)) === BigInt(digits) ? BigInt(digits) : refuse(`the number does not fit in ${bits} bits`);
 }
 
-const decimal = /^([+-]?)(\d*)(?:\.(\d*))?(?:e([+-]?\d{1,4}))?$/i;
-
-/** Rounds a half away from zero. */
-function toScale(value: unknown, scale: number): unknown {
-  const [, sign, whole, fraction = "", exponent = 0] = decimal.exec(String(value)) ?? [];
-  const excess = fraction.length - Number(exponent) - scale;
-  if (whole === undefined || whole + fraction === "" || excess <= 0) return value;
-  const unit = 10n ** BigInt(excess);
-  return `${((BigInt(whole + fraction) + unit / 2n) / unit) * (sign === "-" ? -1n : 1n)}e${-scale}`;
+function settleFloat(value: unknown, single: boolean): number {
+  const text = textOf(value).trim();
+  if (special.test(text)) return Number(text);
+  if (!decimal.test(text)) refuse("the value is no number");
+  const number = single ? Math.fround(Number(text)) : Number(text);
+  return Number.isFinite(number) && (number !== 0 || !/^[^e]*[1-9]/i.test(text)) ? number : refuse("the number is out of range");
 }
 
-/** Spells a number as PostgreSQL prints it, with no exponent. It drops no digit but a zero. */
-function decimalText(value: unknown, scale: number | undefined): unknown {
-  const [, sign, whole, fraction = "", exponent = 0] = decimal.exec(String(value)) ?? [];
-  if (whole === undefined || whole + fraction === "") return value;
-  const own = fraction.length - Number(exponent);
-  const places = Math.max(scale ?? own, 0);
-  const [digits, unit] = [BigInt(whole + fraction), 10n ** BigInt(Math.abs(own - places))];
-  if (own > places && digits % unit) return value;
-  const text = String(own > places ? digits / unit : digits * unit).padStart(places + 1, "0");
-  return (sign === "-" && digits ? "-" : "") + (places ? `${text.slice(0, -places)}.${text.slice(-places)}` : text);
+function settleJson(column: Column, value: unknown): string {
+  const text = typeof value === "string" && (column.element ?? column.kind) === "string" ? value : JSON.stringify(value);
+  JSON.parse(text);
+  return column.type === "jsonb" && text.replaceAll("\\\\", "").includes("\\u0000") ? refuse("jsonb cannot hold NUL") : text;
 }
 
-/** How much of a time's text each type keeps. */
-const timeLengths: Record<string, number> = { date: 10, local_timestamp: 26, timestamp: 27 };
-
-function settleText(column: Column, value: unknown, round: boolean): unknown {
-  const length = timeLengths[column.type ?? ""];
-  if (length && (value instanceof Date || (typeof value === "string" && isoTime.test(value)))) {
-    const text = settleTime(column, value, round).toPostgres();
-    return text.slice(0, text.length - 27 + length);
+function settleText(column: Column, text: string): string {
+  if (text.includes("\0")) refuse("a text cannot hold NUL");
+  if (column.like && (!new RegExp(`^(${column.like})$`).test(text) || (column.unlike && new RegExp(column.unlike).test(text)))) {
+    refuse(`write it as PostgreSQL prints it, in the style of "${column.example}"`);
   }
-  if (column.type === "decimal" && typeof value !== "object") {
-    return decimalText(round && column.scale !== undefined ? toScale(value, column.scale) : value, column.scale);
-  }
-  if (typeof value !== "string") return column.type?.startsWith("json") ? JSON.stringify(value) : value;
-  if (column.type === "uuid") return value.toLowerCase();
-  return column.width ? value + " ".repeat(Math.max(column.width - [...value].length, 0)) : value;
+  if (!column.width) return text;
+  const trimmed = text.replace(/ +$/, "");
+  return trimmed + " ".repeat(Math.max(column.width - [...trimmed].length, 0));
 }
 
-function settleNumber(column: Column, value: unknown): unknown {
-  const number = Number(value);
-  if (typeof value === "string" && (value.trim() === "" || (Number.isNaN(number) && value !== "NaN"))) {
-    throw new TidemarkError("the text is no number");
-  }
-  const single = Math.fround(number);
-  return column.type === "float32" && single !== 0 && Number.isFinite(single) ? single : value;
+/** Returns what one of the drivers' own types stands for. */
+function unwrap(value: unknown): unknown {
+  const wrapper = value as { _bsontype?: string; sub_type?: number; toPostgres?: () => unknown; value(): unknown; toUUID(): unknown };
+  if (wrapper._bsontype === "Binary") return wrapper.sub_type === 4 ? String(wrapper.toUUID()) : wrapper.value();
+  if (["Decimal128", "Double", "Int32", "Long"].includes(wrapper._bsontype ?? "")) return String(value);
+  return wrapper.toPostgres?.() ?? value;
 }
 
-function settleValue(column: Column, kind: string | undefined, value: unknown, round: boolean): unknown {
-  if (value === null || value === undefined) return null;
-  switch (kind) {
-    case "array":
-      return Array.isArray(value) ? value.map((v) => settleValue(column, Array.isArray(v) ? kind : column.element, v, round)) : value;
-    case "json":
-      return JSON.stringify(value);
-    case "date":
-    case "micros":
-      return column.type ? settleTime(column, value, round) : value;
+function settleScalar(column: Column, wrapped: unknown, round: boolean): unknown {
+  if (wrapped === null || wrapped === undefined) return null;
+  if (column.type.startsWith("json")) return settleJson(column, wrapped);
+  const value = unwrap(wrapped);
+  switch (column.type) {
+    case "bool":
+      return /^(true|t|1)$/i.test(textOf(value)) || (!/^(false|f|0)$/i.test(textOf(value)) && refuse("give true or false"));
+    case "int16":
+    case "int32":
+    case "int64":
+      return settleInteger(textOf(value), Number(column.type.slice(3)));
+    case "float32":
+    case "float64":
+      return settleFloat(value, column.type === "float32");
     case "decimal":
-      return round && column.scale !== undefined ? toScale(value, column.scale) : value;
-    case "string":
-      return settleText(column, value, round);
-    case "int":
-    case "long":
-    case "double":
-      return settleNumber(column, value);
+      return special.test(textOf(value)) ? textOf(value) : decimalText(textOf(value), column.scale, round);
+    case "bytes":
+      return value instanceof Uint8Array ? Buffer.from(value) : refuse("give a Buffer");
+    case "uuid": {
+      const digits = textOf(value).replace(/^\{|\}$|-/g, "");
+      const parts = /^[0-9a-f]{32}$/i.test(digits) ? /(.{8})(.{4})(.{4})(.{4})(.*)/.exec(digits.toLowerCase()) : null;
+      return parts?.slice(1).join("-") ?? refuse("the value is no UUID");
+    }
+    case "date":
+    case "timestamp":
+    case "local_timestamp":
+      return settleTime(column, value, round);
     default:
-      return value;
+      return settleText(column, textOf(value));
   }
 }
 
-/** Returns a row as its table would store it, with JSON as text. */
+/** Returns the lengths of an array's dimensions. */
+function shapeOf(value: unknown): number[] {
+  if (!Array.isArray(value)) return [];
+  const [first = [], ...others] = Array.from(value, shapeOf);
+  if (first.includes(0) || first.length >= mostDimensions || others.some((other) => String(other) !== String(first))) {
+    refuse(`an array's rows must have one length, which is not zero, in up to ${mostDimensions} dimensions`);
+  }
+  return [value.length, ...first];
+}
+
+function settleValue(column: Column, value: unknown, round: boolean): unknown {
+  if (column.refusal) refuse(column.refusal);
+  if (value === null) return column.notNull ? refuse("the column takes no null") : null;
+  if (column.kind !== "array") return settleScalar(column, value, round);
+  if (shapeOf(value).length === 0) refuse("give an array");
+  const each = (inner: unknown): unknown => (Array.isArray(inner) ? Array.from(inner, each) : settleScalar(column, inner, round));
+  return each(value);
+}
+
+/** Returns a row as its table would store it, with JSON and decimals as text. */
 export function settle(table: Table, row: Row, round = true): Row {
   return Object.fromEntries(
     given(table, row).map((column) => {
       try {
-        return [column.name, settleValue(column, column.kind, row[column.name], round)];
+        return [column.name, settleValue(column, row[column.name], round)];
       } catch (cause) {
         throw new TidemarkError(`${table.sql}.${column.name}: ${(cause as Error).message}`, { cause });
       }

@@ -107,10 +107,20 @@ type Place struct {
 	Width int   `json:"width,omitempty"`
 	// Padded says that a decimal is a string if it has over 34 digits at its scale, even where the last are zeros.
 	Padded bool `json:"padded,omitempty"`
-	// Copy repeats a key column, and Micros is a time's companion.
+	// A text must match Like whole, and nothing in it Unlike, as the Example does. The source would respell any other.
+	Like    string `json:"like,omitempty"`
+	Unlike  string `json:"unlike,omitempty"`
+	Example string `json:"example,omitempty"`
+	// NotNull says that the source refuses a null, and OmitsNull that a document with one lacks the field.
+	NotNull   bool `json:"notNull,omitempty"`
+	OmitsNull bool `json:"omitsNull,omitempty"`
+	// Refusal, if set, says why a client takes no value for it.
+	Refusal string `json:"refusal,omitempty"`
+	// Copy repeats a key column. Micros is a time's companion, and Exact a key's.
 	Copy   string `json:"copy,omitempty"`
 	Micros string `json:"micros,omitempty"`
-	// Constant, if set, is the column's default: canonical extended JSON of a document that has it as v.
+	Exact  string `json:"exact,omitempty"`
+	// Constant, if set, is the column's default: canonical extended JSON of what Fields gives for it.
 	Constant string `json:"constant,omitempty"`
 }
 
@@ -134,31 +144,48 @@ func (c *Codec) Place(column int, constant record.Row) (Place, error) {
 	if col.micros != nil {
 		p.Micros = col.micros.path
 	}
-	if col.form == formRows && !col.Embeds.One {
-		p.Constant = `{"v":[]}`
+	if col.exact != nil {
+		p.Exact = col.exact.path
 	}
-	if constant == nil {
-		return p, nil
+	printed := c.printedAs(scalar)
+	p.Like, p.Unlike, p.Example = printed.Like, printed.Unlike, printed.Example
+	p.NotNull, p.OmitsNull = col.needsValue() && col.form != formRows, c.table.OmitNulls && c.leavesOut(col.field, bson.TypeNull, 0)
+	switch {
+	case col.form == formRows:
+		p.Refusal = "it holds the rows of an embedded table, so write it through the gateway or the driver"
+	case col.inKey && (col.Type == record.Array || col.Type == record.JSONB):
+		p.Refusal = "a client cannot spell such a key as the documents do, so write it through the gateway"
 	}
-	v, _ := constant.Next()
-	document, start := begin(nil)
-	document, err := col.appendField(document, col.field, "v", col.Conform(v, col.inKey))
-	if err != nil {
+	fields, err := col.constantFields(constant)
+	if fields == nil || err != nil {
 		return p, err
 	}
-	text, err := bson.MarshalExtJSON(bson.Raw(endDocument(document, start)), true, false)
+	text, err := bson.MarshalExtJSON(fields, true, false)
 	p.Constant = string(text)
 	return p, err
 }
 
-// NestedJSON returns a JSON text as a document holds it, in a jsonb column or an array of them.
-func NestedJSON(text []byte, inArray bool) (bson.RawValue, error) {
-	normal, err := record.AppendJSONB(nil, text)
-	if err != nil {
-		return bson.RawValue{}, err
+// printedAs is PrintedAs, and knows money in dollars too.
+func (c *Codec) printedAs(scalar *column) record.Printed {
+	if example := "$1,999.50"; string(c.table.ConformMoney(&scalar.Column, record.ValueOf([]byte("1999.5"))).Bytes) == example {
+		return record.Printed{Like: `-?\$(0|[1-9]\d{0,2}(,\d{3})*)\.\d\d`, Unlike: `^-\$0\.00`, Example: example}
 	}
-	value, typ, err := appendJSONB(nil, normal, inArray)
-	return bson.RawValue{Type: typ, Value: value}, err
+	printed, _ := scalar.PrintedAs()
+	return printed
+}
+
+// constantFields returns nil if the column has no constant default.
+func (col *column) constantFields(constant record.Row) (bson.D, error) {
+	if col.form == formRows && !col.Embeds.One {
+		return bson.D{{Key: col.field.path, Value: bson.A{}}}, nil
+	} else if constant == nil {
+		return nil, nil
+	}
+	v, _ := constant.Next()
+	if v = col.Conform(v, col.inKey); col.withholds(v) {
+		return bson.D{}, nil
+	}
+	return col.fieldsOf(v)
 }
 
 // Taking says how a driver takes a Claim.

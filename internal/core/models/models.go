@@ -10,8 +10,8 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// Format rises when a client that knows the last one would misread Models.
-const Format = 1
+// Format rises when a client that knows the last one would misread Models, or one that knows this one the last.
+const Format = 2
 
 // Models is what the clients of all languages read.
 type Models struct {
@@ -29,9 +29,8 @@ type Table struct {
 	SQL        string `json:"sql"`
 	Collection string `json:"collection"`
 	// Columns start with those of the key, in its order.
-	Columns   []Column         `json:"columns"`
-	Claims    []mapping.Taking `json:"claims"`
-	OmitNulls bool             `json:"omitNulls"`
+	Columns []Column         `json:"columns"`
+	Claims  []mapping.Taking `json:"claims"`
 	// Unwritable, if set, says why a client cannot make its documents.
 	Unwritable string `json:"unwritable,omitempty"`
 }
@@ -44,6 +43,10 @@ type Column struct {
 	// Default is set unless it has none, or a Constant.
 	Default  side.DefaultKind `json:"default,omitempty"`
 	Sequence string           `json:"sequence,omitempty"`
+	Zone     string           `json:"zone,omitempty"`
+	// Generated says that the source computes it from the Inputs, and takes no value for it.
+	Generated bool     `json:"generated,omitempty"`
+	Inputs    []string `json:"inputs,omitempty"`
 }
 
 // Of returns the models of some mapped tables.
@@ -69,7 +72,7 @@ func Of(roots []*record.Table, fillings map[string]side.Filling, gatewayFence bo
 }
 
 func tableOf(t *record.Table, filling side.Filling) (Table, error) {
-	codec, table := mapping.NewCodec(t), Table{SQL: filling.SQL, Claims: []mapping.Taking{}, OmitNulls: t.OmitNulls}
+	codec, table := mapping.NewCodec(t), Table{SQL: filling.SQL, Claims: []mapping.Taking{}}
 	order := slices.Clone(t.Key)
 	for i, c := range t.Columns {
 		if !c.Excluded && !slices.Contains(t.Key, i) {
@@ -83,9 +86,14 @@ func tableOf(t *record.Table, filling side.Filling) (Table, error) {
 		if err != nil {
 			return table, err
 		}
-		column := Column{Name: c.Name, Key: slices.Contains(t.Key, i), Place: place}
+		column := Column{Name: c.Name, Key: slices.Contains(t.Key, i), Place: place, Generated: c.Generated}
+		for _, input := range t.Columns {
+			if slices.Contains(c.Inputs, input.Number) {
+				column.Inputs = append(column.Inputs, input.Name)
+			}
+		}
 		if place.Constant == "" {
-			column.Default, column.Sequence = filled.Kind, filled.Sequence
+			column.Default, column.Sequence, column.Zone = filled.Kind, filled.Sequence, filled.Zone
 		}
 		if column.Default == side.DefaultNow && place.Kind == mapping.KindString {
 			column.Default = side.DefaultOther

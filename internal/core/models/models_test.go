@@ -61,9 +61,9 @@ func TestEachLanguageGetsTheDocumentsTypes(t *testing.T) {
 func TestModelsSayHowToWriteARow(t *testing.T) {
 	m := example(t)
 	columns := m.Tables["2 entries"].Columns
-	if got := literal([]Column{columns[0], columns[1], columns[5]}, ""); got != `[{"name":"account","key":true,"field":"_id.account","kind":"long","type":"int64"},`+
-		`{"name":"seq","key":true,"field":"_id.seq","kind":"int","type":"int32","default":"number","sequence":"s"},`+
-		`{"name":"tries","field":"tries","kind":"long","type":"int64","constant":"{\"v\":{\"$numberLong\":\"3\"}}"}]` {
+	if got := literal([]Column{columns[0], columns[1], columns[5]}, ""); got != `[{"name":"account","key":true,"field":"_id.account","kind":"long","type":"int64","notNull":true},`+
+		`{"name":"seq","key":true,"field":"_id.seq","kind":"int","type":"int32","notNull":true,"default":"number","sequence":"s"},`+
+		`{"name":"tries","field":"tries","kind":"long","type":"int64","notNull":true,"constant":"{\"tries\":{\"$numberLong\":\"3\"}}"}]` {
 		t.Errorf("got %s", got)
 	}
 	if why := m.Tables["2_entries"].Unwritable; !strings.Contains(why, "positive") {

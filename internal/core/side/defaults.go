@@ -7,6 +7,8 @@ type Default struct {
 	Kind DefaultKind
 	// Sequence is that of a DefaultNumber.
 	Sequence string
+	// Zone, if set, is the one in which a DefaultNow reads the clock on the wall. Empty is UTC.
+	Zone string
 	// Constant, if set, has the one value that it always gives. A mapped table may not have that.
 	Constant record.Row
 }

@@ -5,7 +5,7 @@ import os
 import random
 import ssl
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
@@ -16,6 +16,7 @@ from ._errors import OutcomeUnknown, TidemarkError, Unavailable, ValueTaken
 from ._gateways import Gateways, Side
 from ._models import Filled, Models, Row, key_of
 from ._rehearsal import Rehearsal
+from ._shards import STEP_SECONDS, Present
 from ._source import Source
 from ._target import Target
 from ._try import Verdict
@@ -73,14 +74,15 @@ class Tidemark:
         timeout: float = 30,
         rehearsal: bool = False,
     ) -> None:
-        if models["format"] != 1:
-            raise TidemarkError("the models are of another release than this client")
+        if models["format"] != 2:
+            raise TidemarkError("the models are of another release than this client, so make them again")
         if models["gatewayFence"]:
             raise TidemarkError("with `fence: gateway`, transactions must go through the gateway")
         if not (gateways or rehearsal) or not all(url.startswith(("http://", "https://")) for url in gateways):
             raise TidemarkError("gateways takes a list of http or https URLs")
         self._gateways = Rehearsal(mongodb) if rehearsal else Gateways(gateways, token or os.environ.get("TIDEMARK_TOKEN", ""), tls)
         self._postgres, self._mongodb, self._models, self._timeout = postgres, mongodb, models, timeout
+        self._present = Present(mongodb)
 
     def transaction(
         self, tables: Sequence[str], work: Callable[[Transaction], T], *, once: tuple[str, Row] | None = None, repeatable: bool = False
@@ -99,33 +101,50 @@ class Tidemark:
         if once:
             once = once[0], settle(used[once[0]], once[1])
             key_of(used[once[0]], once[1])
-        deadline, in_doubt, tries = time.monotonic() + self._timeout, False, itertools.count()
+        deadline, in_doubt, tries = time.monotonic() + self._timeout, False, 0
+        work_seconds: float = STEP_SECONDS
         while True:
             tx: Transaction | None = None
-            committing = False
+            committing, began = False, time.monotonic()
             try:
-                side = self._gateways.side(used)
-                tx = Source(used, self._postgres) if side == "source" else Target(used, self._mongodb, self._gateways)
-                tx._begin()
-                filled, value = tx._insert_once(once[0], used[once[0]], once[1]) if once else {}, None
-                if filled is not None:
-                    tx.filled, in_doubt = filled, False  # No earlier try has committed, or can now.
-                    value = work(tx)
+                side, expired = self._gateways.side(used, afresh=tries > 0)
+                tx = Source(used, self._postgres) if side == "source" else Target(used, self._mongodb, self._gateways, self._present)
+                tx._begin(expired)
+                with tx._limit(work_seconds):
+                    filled, value = tx._insert_once(once[0], used[once[0]], once[1]) if once else {}, None
+                    if filled is not None:
+                        tx.filled, in_doubt = filled, False  # No earlier try has committed, or can now.
+                        value = work(tx)
+                # After a rollback without the target, only the route keeps this from a healthy shard.
+                if side == "target" and self._gateways.side(used, afresh=False).side != side:
+                    raise Unavailable("the route has changed")
                 committing = True
                 tx._commit()
                 return Result(side, filled is None, value)
             except Exception as error:
-                self._gateways.doubt(used)
+                failure = error
                 verdict: Verdict = tx._judge(error, committing) if tx else "retry" if isinstance(error, Unavailable) else "stop"
-                in_doubt = in_doubt or (verdict == "unknown" and not repeatable)
-                if verdict == "stop" or (in_doubt and not once) or time.monotonic() > deadline:
-                    if in_doubt:
-                        raise OutcomeUnknown("the transaction may or may not have committed") from error
-                    raise
             finally:
                 if tx:
                     tx._end()
-            _pause(next(tries))
+            if time.monotonic() - began > 0.9 * STEP_SECONDS:  # Either a server is frozen, or the work is long.
+                work_seconds = max(STEP_SECONDS, self._timeout)
+            if verdict == "stop" and tx and self._has_left(tx.side, used):
+                verdict = "retry"
+            in_doubt = in_doubt or (verdict == "unknown" and not repeatable)
+            if verdict == "stop" or (in_doubt and not once) or time.monotonic() > deadline:
+                if in_doubt:
+                    raise OutcomeUnknown("the transaction may or may not have committed") from failure
+                raise failure
+            _pause(tries)
+            tries += 1
+
+    def _has_left(self, side: Side, tables: Iterable[str]) -> bool:
+        """A side that has been left fails in many ways."""
+        try:
+            return self._gateways.side(tables, afresh=True).side != side
+        except TidemarkError:
+            return False
 
     def number(self, table: str, sequence: str) -> int:
         """Returns the next number of a sequence that numbers a table's rows."""

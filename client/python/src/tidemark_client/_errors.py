@@ -7,7 +7,7 @@ class Unavailable(TidemarkError):
 
 
 class ValueTaken(TidemarkError):
-    """Another row has a value that claims keep unique. It stands for a duplicate key."""
+    """Another row has a key or a unique value. The transaction cannot go on."""
 
 
 class OutcomeUnknown(Exception):

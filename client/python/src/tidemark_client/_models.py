@@ -19,16 +19,27 @@ class Column(TypedDict):
     field: str
     kind: str
     element: NotRequired[str]
-    type: NotRequired[str]
-    """That of its values, or of its elements. Models of an earlier release lack it and the next three."""
+    type: str
+    """That of its values, or of its elements."""
     scale: NotRequired[int]
     tick: NotRequired[int]
     width: NotRequired[int]
+    padded: NotRequired[bool]
+    like: NotRequired[str]
+    unlike: NotRequired[str]
+    example: NotRequired[str]
+    notNull: NotRequired[bool]
+    omitsNull: NotRequired[bool]
+    refusal: NotRequired[str]
     copy: NotRequired[str]
     micros: NotRequired[str]
+    exact: NotRequired[str]
     constant: NotRequired[str]
     default: NotRequired[str]
     sequence: NotRequired[str]
+    zone: NotRequired[str]
+    generated: NotRequired[bool]
+    inputs: NotRequired[list[str]]
 
 
 class Claim(TypedDict):
@@ -45,7 +56,6 @@ class Table(TypedDict):
     collection: str
     columns: list[Column]
     claims: list[Claim]
-    omitNulls: bool
     unwritable: NotRequired[str]
 
 
@@ -60,6 +70,19 @@ def given(table: Table, row: Row) -> list[Column]:
     if unknown := row.keys() - {column["name"] for column in table["columns"]}:
         raise TidemarkError(f"the models have no column {min(unknown)} in {table['sql']}")
     return [column for column in table["columns"] if column["name"] in row]
+
+
+def stored(table: Table, row: Row) -> list[Column]:
+    """Returns those of them that PostgreSQL does not compute itself."""
+    return [column for column in given(table, row) if not column.get("generated")]
+
+
+def check_update(table: Table, values: Row) -> None:
+    if not stored(table, values) or any(column.get("key") for column in given(table, values)):
+        raise TidemarkError("an update sets columns outside the key, and not only generated ones")
+    for column in table["columns"]:
+        if column["name"] not in values and values.keys() & column.get("inputs", []):
+            raise TidemarkError(f"only PostgreSQL can compute {table['sql']}.{column['name']}, so give its new value too")
 
 
 def key_of(table: Table, row: Row) -> list[Column]:

@@ -5,7 +5,7 @@ from pymongo import ReturnDocument
 from pymongo.database import Database
 
 from ._errors import TidemarkError
-from ._gateways import Side
+from ._gateways import Way
 
 
 class Rehearsal:
@@ -14,14 +14,11 @@ class Rehearsal:
     def __init__(self, db: Database[Any]) -> None:
         self._mark, self._open = db["_tidemark.rehearsal"], False
 
-    def side(self, tables: Iterable[str]) -> Side:
+    def side(self, tables: Iterable[str], afresh: bool) -> Way:
         self._open = self._open or self._mark.find_one({"_id": "rehearsal", "open": True}) is not None
         if not self._open:
             raise TidemarkError(f"the database {self._mark.database.name} has no rehearsal")
-        return "target"
-
-    def doubt(self, tables: Iterable[str]) -> None:
-        pass
+        return Way("target", expired=False)
 
     def number(self, table: str, sequence: str) -> int:
         step = [{"$set": {"last": {"$add": ["$last", "$step"]}}}]

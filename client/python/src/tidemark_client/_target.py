@@ -1,98 +1,41 @@
-import json
 import random
-import re
-from collections.abc import Callable
-from contextlib import ExitStack, suppress
-from datetime import UTC, date, datetime, timedelta
-from decimal import Decimal
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager
+from datetime import UTC, datetime
 from functools import reduce
 from typing import Any, Literal
-from uuid import UUID, uuid4
+from uuid import uuid4
+from zoneinfo import ZoneInfo
 
 import pymongo
-from bson import Binary, Decimal128, Int64, Timestamp, json_util
+from bson import Timestamp
 from pymongo.collection import Collection
 from pymongo.database import Database
-from pymongo.errors import ConnectionFailure, OperationFailure, PyMongoError
+from pymongo.errors import ConnectionFailure, DuplicateKeyError, OperationFailure, PyMongoError
 from pymongo.read_concern import ReadConcern
 
+from ._documents import EXACT, Fields, constant_of, fields_of, id_of, nest
 from ._errors import TidemarkError, Unavailable, ValueTaken
 from ._gateways import Gateways
-from ._models import Claim, Column, Filled, Row, Table, given, key_of
+from ._models import Claim, Column, Filled, Row, Table, given
 from ._rehearsal import Rehearsal
+from ._shards import DURABLE, PRIMARY, STEP_SECONDS, Present, abort, release
 from ._try import Try, Verdict
-from ._values import EPOCH, settle_value
+from ._values import settle_value
 
-TRY_SECONDS = 10
 # The fence's refusals, what it ends, timeouts and a failover.
-PASSING = {13, 371, 11601, 251, 237, 43, 175, 50, 262, 6, 7, 89, 91, 133, 189, 9001, 10107, 11600, 11602, 13435, 13436}
-
-Fields = dict[str, Any]
-"""Values by their dotted paths."""
+PASSING = {13, 371, 11601, 251, 237, 43, 175, 50, 262, 6, 7, 89, 91, 64, 133, 189, 9001, 10107, 11600, 11602, 13435, 13436}
+NO_SUCH_TRANSACTION = 251
 
 
-def micros(moment: datetime) -> Int64:
-    return Int64(((moment if moment.tzinfo else moment.replace(tzinfo=UTC)) - EPOCH) // timedelta(microseconds=1))
+def is_transient(error: Exception) -> bool:
+    return isinstance(error, PyMongoError) and error.has_error_label("TransientTransactionError")
 
 
-def escape_names(entries: dict[str, Any]) -> dict[str, Any]:
-    """Spells the names within a JSON value as the copy does."""
-    return {re.sub(r"^\$|\.|%(?=2[E45])", lambda mark: f"%{ord(mark[0]):X}", name): value for name, value in entries.items()}
-
-
-def integer(text: str) -> int | Decimal128:
-    return int(text) if -(2**63) <= int(text) < 2**63 else Decimal128(text)
-
-
-def convert(kind: str | None, value: Any, element: str | None = None) -> Any:
-    """Returns a settled value as a document holds it."""
-    match kind, value:
-        case _, None:
-            return None
-        case "array", list():
-            return [convert(kind if isinstance(v, list) else element, v, element) for v in value]
-        case "json", _:
-            return json.loads(json.dumps(value, allow_nan=False), object_hook=escape_names, parse_int=integer)
-        case "long", int():
-            return Int64(value)
-        case "double", int():
-            return float(value)
-        case "decimal", int() | float() | str() | Decimal():
-            return Decimal128(str(value))
-        case "uuid", str() | UUID():
-            return Binary.from_uuid(UUID(str(value)))
-        case "string", int() | Decimal() | UUID():
-            return str(value)
-        case "micros", datetime():
-            return micros(value)
-        case "date", datetime() if value.microsecond % 1000:
-            return {"date": value, "micros": value.microsecond % 1000}
-        case "date", date() if not isinstance(value, datetime):
-            return datetime(value.year, value.month, value.day, tzinfo=UTC)
-    return value
-
-
-def fields_of(column: Column, value: Any) -> Fields:
-    accompanied = "micros" in column and isinstance(value, datetime)
-    fields = {column["field"]: value if accompanied else convert(column["kind"], value, column.get("element"))}
-    if "copy" in column:
-        fields[column["copy"]] = fields[column["field"]]
-    if "micros" in column:
-        fields[column["micros"]] = micros(value) if accompanied and value.microsecond % 1000 else None
-    return fields
-
-
-def nest(fields: Fields) -> dict[str, Any]:
-    document: dict[str, Any] = {}
-    for path, value in fields.items():
-        *outer, last = path.split(".")
-        reduce(lambda parent, name: parent.setdefault(name, {}), outer, document)[last] = value
-    return document
-
-
-def id_of(table: Table, row: Row) -> Any:
-    fields = {path: v for c in key_of(table, row) for path, v in fields_of(c, row[c["name"]]).items() if v is not None}
-    return nest(fields)["_id"]
+def passes(error: Exception) -> bool:
+    lost = isinstance(error, Unavailable | ConnectionFailure) or (isinstance(error, PyMongoError) and error.timeout)
+    return lost or is_transient(error) or (isinstance(error, OperationFailure) and error.code in PASSING)
 
 
 class Target(Try):
@@ -100,35 +43,49 @@ class Target(Try):
 
     side: Literal["target"] = "target"
 
-    def __init__(self, tables: dict[str, Table], db: Database[Any], gateways: Gateways | Rehearsal) -> None:
+    def __init__(self, tables: dict[str, Table], db: Database[Any], gateways: Gateways | Rehearsal, present: Present) -> None:
         super().__init__(tables)
-        self.db, self._gateways, self._stack = db, gateways, ExitStack()
+        self.db, self._gateways, self._present = db, gateways, present
         self.session = db.client.start_session()
-        # The claim has been taken from its holder by then, so the transaction may not commit, even if the work catches this.
+        # The transaction may not commit after this, even if the work catches it: a claim has been taken from its holder by then.
         self._taken: ValueTaken | None = None
+        # An abort may not reach all of its shards.
+        self._adrift = False
 
-    def _begin(self) -> None:
-        self._stack.enter_context(pymongo.timeout(TRY_SECONDS))
-        self.session.start_transaction(ReadConcern("snapshot"), pymongo.WriteConcern("majority", j=True), pymongo.ReadPreference.PRIMARY)
+    def _begin(self, expired: bool) -> None:
+        self._present.catch_up(frozenset(table["collection"] for table in self._tables.values()))
+        self.session.start_transaction(ReadConcern("snapshot"), DURABLE, PRIMARY)
+
+    def _limit(self, seconds: float) -> AbstractContextManager[object]:
+        return pymongo.timeout(seconds)
+
+    @contextmanager
+    def _writing(self, table: Table) -> Iterator[Collection[Any]]:
+        try:
+            yield self._rows(table)
+        except DuplicateKeyError as error:
+            self._taken = ValueTaken("another row has the key or a unique value")
+            raise self._taken from error
 
     def _rows(self, table: Table) -> Collection[Any]:
         if "unwritable" in table:
             raise TidemarkError(f"{table['sql']}: {table['unwritable']}")
-        return self.db[table["collection"]]
+        return self.db.get_collection(table["collection"], EXACT)
 
     def _fill(self, name: str, column: Column, filled: Filled) -> Fields:
         match column.get("default"):
+            case None if "constant" in column:
+                return constant_of(column["constant"])
+            case None if column.get("notNull"):
+                raise TidemarkError(f"{name}.{column['name']} has no default, so give its value")
             case None:
-                constant = json_util.loads(column["constant"])["v"] if "constant" in column else None
-                return dict.fromkeys([column["field"], column.get("copy", column["field"])], constant)
+                return {column["field"]: None}
             case "now":
-                now = datetime.now(UTC)
-                return fields_of(
-                    column, settle_value(column, column["kind"], now.replace(microsecond=now.microsecond // 1000 * 1000), True)
-                )
+                now = datetime.now(ZoneInfo(column["zone"]) if "zone" in column else UTC)
+                return fields_of(column, settle_value(column, now.replace(microsecond=now.microsecond // 1000 * 1000, tzinfo=None), True))
             case "number" | "uuid":
                 filled[column["name"]] = self._gateways.number(name, column["sequence"]) if "sequence" in column else uuid4()
-                return fields_of(column, filled[column["name"]])
+                return fields_of(column, settle_value(column, filled[column["name"]], True))
         raise TidemarkError(f"only PostgreSQL can compute {name}.{column['name']}, so give its value")
 
     def _insert(self, name: str, table: Table, row: Row) -> Filled:
@@ -137,10 +94,11 @@ class Target(Try):
         fields: Fields = {}
         for c in table["columns"]:
             made = fields_of(c, row[c["name"]]) if c["name"] in row else self._fill(name, c, filled)
-            fields |= {path: v for path, v in made.items() if v is not None or (path == c["field"] and not table["omitNulls"])}
+            fields |= {path: v for path, v in made.items() if v is not None or (path == c["field"] and not c.get("omitsNull"))}
         document = nest(fields)
         if not table["claims"]:
-            self._rows(table).insert_one(document, session=self.session)
+            with self._writing(table) as rows:
+                rows.insert_one(document, session=self.session)
             return filled
         for claim in table["claims"]:
             fields[claim["receipt"]] = self._take(table, claim, document["_id"], fields.get)
@@ -157,7 +115,8 @@ class Target(Try):
         fields = {path: v for c in given(table, values) for path, v in fields_of(c, values[c["name"]]).items()}
         claims = [claim for claim in table["claims"] if fields.keys() & {*claim["fields"], *claim["present"], *claim["absent"]}]
         if not claims:
-            return self._rows(table).update_one({"_id": {"$eq": owner}}, {"$set": fields}, session=self.session).matched_count > 0
+            with self._writing(table) as rows:
+                return rows.update_one({"_id": {"$eq": owner}}, {"$set": fields}, session=self.session).matched_count > 0
         old = self._rows(table).find_one({"_id": {"$eq": owner}}, session=self.session)
         if old is None:
             return False
@@ -173,7 +132,8 @@ class Target(Try):
     def _set(self, table: Table, query: dict[str, Any], fields: Fields, upsert: bool) -> None:
         literals = {path: {"$literal": value} for path, value in fields.items() if path.split(".")[0] != "_id"}
         blank = {"input": "$$ROOT", "field": "_tidemark_blank.ts", "value": Timestamp(0, 0)}
-        self._rows(table).update_one(query, [{"$set": literals}, {"$replaceWith": {"$setField": blank}}], upsert, session=self.session)
+        with self._writing(table) as rows:
+            rows.update_one(query, [{"$set": literals}, {"$replaceWith": {"$setField": blank}}], upsert, session=self.session)
 
     def _take(self, table: Table, claim: Claim, owner: Any, at: Callable[[str], Any]) -> list[Any] | None:
         """Takes a document's claim, and returns its receipt. That is None if the rule does not cover it."""
@@ -181,7 +141,7 @@ class Target(Try):
             return None
         parts = {str(i): at(path) for i, path in enumerate(claim["fields"])}
         value = parts["0"] if len(parts) == 1 else parts
-        claims = self.db[claim["collection"]]
+        claims = self.db.get_collection(claim["collection"], EXACT)
         if not claims.find_one({"_id": {"_tidemark_complete": random.randrange(256)}}, session=self.session):
             raise Unavailable(f"the claims of {claim['rule']} are being filled in")
         take = {"$set": {"owner": owner}, "$inc": {"takes": 1}}
@@ -195,17 +155,22 @@ class Target(Try):
     def _commit(self) -> None:
         if self._taken:
             raise self._taken
-        self.session.commit_transaction()
+        with pymongo.timeout(STEP_SECONDS):
+            self.session.commit_transaction()
 
     def _judge(self, error: Exception, committing: bool) -> Verdict:
-        if isinstance(error, PyMongoError) and error.has_error_label("TransientTransactionError"):
-            return "retry"
-        if committing and not self._taken:
+        answered = isinstance(error, ValueTaken) or (isinstance(error, OperationFailure) and not error.timeout)
+        self._adrift = (committing and not self._taken) or (self.session.in_transaction and not answered)
+        if self._taken and isinstance(error, OperationFailure) and error.code == NO_SUCH_TRANSACTION:
+            return "stop"  # The duplicate has ended the transaction.
+        if committing and not self._taken and not is_transient(error):
             return "unknown"
-        lost = isinstance(error, Unavailable | ConnectionFailure) or (isinstance(error, PyMongoError) and error.timeout)
-        return "retry" if lost or (isinstance(error, OperationFailure) and error.code in PASSING) else "stop"
+        return "retry" if passes(error) else "stop"
 
     def _end(self) -> None:
-        self._stack.close()
-        with pymongo.timeout(TRY_SECONDS), suppress(PyMongoError):
+        abort(self.session)
+        if not self._adrift:
             self.session.end_session()
+            return
+        locked = [user["collection"] for table in self._tables.values() for user in (table, *table["claims"])]
+        threading.Thread(target=release, args=(self.db, self.session, locked, passes), daemon=True).start()

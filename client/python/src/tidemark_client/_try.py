@@ -1,10 +1,12 @@
 """What both sides' transactions share."""
 
+import threading
 from abc import ABC, abstractmethod
+from contextlib import AbstractContextManager, nullcontext
 from typing import Literal
 
 from ._errors import TidemarkError
-from ._models import Filled, Row, Table, given, key_of
+from ._models import Filled, Row, Table, check_update, key_of
 from ._values import settle
 
 Verdict = Literal["stop", "retry", "unknown"]
@@ -15,20 +17,21 @@ class Try(ABC):
 
     def __init__(self, tables: dict[str, Table]) -> None:
         self._tables = tables
+        self._turn = threading.Lock()  # One write's statements must not come between another's.
         self.filled: Filled = {}
         """What was filled in for the row of `once`."""
 
     def insert(self, table: str, row: Row) -> Filled:
         """Inserts a row with its defaults, numbers and claims."""
-        return self._insert(table, self._table(table), settle(self._table(table), row))
+        with self._turn:
+            return self._insert(table, self._table(table), settle(self._table(table), row))
 
     def update(self, table: str, key: Row, values: Row) -> bool:
         """Sets some columns outside the key, with their claims, and reports whether the row is there."""
-        columns = given(self._table(table), values)
-        if not columns or any(column.get("key") for column in columns):
-            raise TidemarkError("an update sets columns outside the key")
+        check_update(self._table(table), values)
         sought = {column["name"]: key[column["name"]] for column in key_of(self._table(table), key)}
-        return self._update(self._table(table), settle(self._table(table), sought, rounded=False), settle(self._table(table), values))
+        with self._turn:
+            return self._update(self._table(table), settle(self._table(table), sought, rounded=False), settle(self._table(table), values))
 
     def _table(self, name: str) -> Table:
         if name not in self._tables:
@@ -36,7 +39,12 @@ class Try(ABC):
         return self._tables[name]
 
     @abstractmethod
-    def _begin(self) -> None: ...
+    def _begin(self, expired: bool) -> None:
+        """With `expired`, no gateway has said of late that this side is live."""
+
+    def _limit(self, seconds: float) -> AbstractContextManager[object]:
+        """Bounds the driver's calls within it, where the driver can."""
+        return nullcontext()
 
     @abstractmethod
     def _insert(self, name: str, table: Table, row: Row) -> Filled: ...
