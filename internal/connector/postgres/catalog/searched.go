@@ -34,7 +34,7 @@ type Searched struct {
 	As string
 	// OfKey says that it is on the key alone, with a condition of which no part can be kept.
 	OfKey bool
-	// Reads names the columns that its keys are made of.
+	// Reads names the columns that its keys are made of. If only some of its work has a counterpart, it names those of the rest, and As is empty.
 	Reads []string
 }
 
@@ -64,20 +64,28 @@ func (f *facts) addSearched(t *tableFacts, r *Relation) {
 			}
 			found.As = index.Name
 		}
+		if !s.ordered() && !s.IsRule && len(lists) > 0 && len(lists) < len(s.Keys) { // Those that stand for its other columns do not do its real work.
+			found.As, found.Reads = "", slices.DeleteFunc(slices.Clone(s.Reads), func(name string) bool {
+				return slices.ContainsFunc(lists, func(columns []int) bool { return table.Columns[columns[0]].Name == name })
+			})
+		}
 		r.Searched = append(r.Searched, found)
 	}
 }
 
+// ordered reports whether it finds rows by its first columns together. Any other kind finds them by each column alone.
+func (s searchedFacts) ordered() bool { return s.Method == "btree" || s.Method == "hash" }
+
 // columnLists returns the columns of each B-tree that does some of the index's work.
 func (s searchedFacts) columnLists(r *Relation) (lists [][]int) {
-	ordered := s.Method == "btree" || s.Method == "hash"
+	ordered := s.ordered()
 	for _, key := range s.Keys {
 		switch column := r.Place(key.Column); {
 		case column < 0 && ordered:
 			return lists
 		case ordered && lists != nil:
 			lists[0] = append(lists[0], column)
-		case ordered, column >= 0 && key.Usual && searchedByValue(r.Table.Columns[column]): // Any other kind finds each column alone.
+		case ordered, column >= 0 && key.Usual && searchedByValue(r.Table.Columns[column]):
 			lists = append(lists, []int{column})
 		}
 	}
