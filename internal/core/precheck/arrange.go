@@ -15,6 +15,11 @@ func (c *checker) arrange(ctx context.Context, target side.Side) error {
 		}
 		if t.Claimed && target.As.Claimer == nil {
 			c.Problems = append(c.Problems, side.Problem{Table: t.Name, Text: "this target cannot keep a rule by claims", Fix: "remove claims from the mapping"})
+		} else if t.HasClaims() {
+			c.Problems = append(c.Problems, side.Problem{
+				Table: t.Name, Text: "mongorestore 100.11 brings back no document of a table with claims, and reports no failure",
+				Fix: "restore with MongoDB's tools 100.13 or later, or as \"Backups\" in docs/claims.md shows", Warning: true,
+			})
 		}
 		if arranger == nil && !t.KeyHolds(t.ShardKey) {
 			c.Problems = append(c.Problems, side.Problem{
