@@ -202,9 +202,9 @@ func TestUnfitDocumentsBlockTheRollbackByName(t *testing.T) {
 
 func TestUnfitDocumentWrittenAMomentBeforeARollbackStopsIt(t *testing.T) {
 	m := migrate(t, setup{schema: acctWithLostCheck + "ALTER TABLE acct ADD terms jsonb"})
-	// No row has a date within jsonb, where the validator does not look.
-	dated := bson.M{"terms": bson.M{"due": time.Unix(0, 0)}}
-	for round, fields := range []bson.M{{"bal": -1}, dated, {"bal": -1}, dated} {
+	// No row has bytes within jsonb, which the validator cannot tell from JSON text.
+	binary := bson.M{"terms": bson.M{"seal": []byte{1}}}
+	for round, fields := range []bson.M{{"bal": -1}, binary, {"bal": -1}, binary} {
 		m.cutover()
 		m.cli.Ready()
 		// The write commits only once the switch has begun, or else not at all.

@@ -35,7 +35,9 @@ type column struct {
 	vector bool
 	// padded is what Padded says.
 	padded bool
-	field  *field
+	// ordersStrings says that it has long decimals, and that its filters become expressions, which can order those by their digits.
+	ordersStrings bool
+	field         *field
 	// micros and exact are the companions, or nil.
 	micros, exact *field
 	// copy repeats a key column beside _id, or is nil.

@@ -120,7 +120,8 @@ func (e *children) keep(rule record.Index, twice bson.D, unfit bool) []Spelling 
 	refused := []Spelling{{Rule: rule.Name, Advice: fmt.Sprintf("give no two rows of %q the same values in it", e.path), Found: twice, Unfit: unfit}}
 	for i := range e.Embeds.Table.Own() {
 		for _, s := range e.rows.columns[i].spellings(useOf(rule, i)) {
-			if s.Rule = rule.Name; !s.InRows && !slices.Contains(e.Embeds.Link, i) {
+			// No key can be waived, so a row of the source must not be refused for one.
+			if s.Rule = rule.Name; (!s.InRows || !unfit) && !slices.Contains(e.Embeds.Link, i) {
 				refused = append(refused, e.ofAny(s))
 			}
 		}

@@ -124,6 +124,11 @@ func (col *column) ordered(operator record.Operator, v []byte) (cases, error) {
 	if col.form == formDecimal && (operator == record.Above || operator == record.AtLeast) { // PostgreSQL puts NaN above all numbers
 		passing = append(passing, term(col.field, "$eq", bson.NewDecimal128(decimalNaN, 0))...)
 	}
+	if col.ordersStrings { // A string with an exponent, which only a driver writes, is taken to pass.
+		field := "$" + col.field.path
+		ordered := let(op("$or", isNull("$$a"), op(orders[operator], orderOfDigits(v), 0)), search("$regexFind", field, plainDecimal))
+		passing = append(passing, ifType(field, "string", ordered, false))
+	}
 	return passing, err
 }
 

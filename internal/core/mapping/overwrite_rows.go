@@ -62,7 +62,7 @@ func keepOrder(rows []record.Row, placeOf func(record.Row) int) {
 
 func (o *overwrite) appendRowOver(dst []byte, c *Codec, was element, row record.Row) ([]byte, error) {
 	if was.row == nil {
-		return c.AppendDocument(dst, row)
+		return c.appendNewElement(dst, row)
 	} else if !o.padding && slices.Equal(was.row, row) {
 		return append(dst, was.stored.Value...), nil
 	}

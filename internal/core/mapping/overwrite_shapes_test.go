@@ -1,6 +1,7 @@
 package mapping
 
 import (
+	"regexp"
 	"slices"
 	"testing"
 
@@ -36,6 +37,8 @@ func overwritten(t *testing.T, codec *Codec, stored, next string, open bool) bso
 	return document
 }
 
+var newID = regexp.MustCompile(`\{"\$oid":"[0-9a-f]{24}"\}`)
+
 func TestWriteOfAnEmbeddedRowChangesNothingBesideIt(t *testing.T) {
 	tables, rules := invoiceTables()
 	rules[AllTables] = TableRule{IgnoreFields: []string{"_id"}}
@@ -55,15 +58,15 @@ func TestWriteOfAnEmbeddedRowChangesNothingBesideIt(t *testing.T) {
 		"a driver's order": {
 			stored: `{"_id":1,"lines":[{"id":5,"taxes":[{"code":9,"_id":"a"},{"code":4},{"code":2}]}]}`,
 			next:   `{"_id":1,"lines":[{"id":5,"taxes":[{"code":1},{"code":2},{"code":9}]}]}`,
-			want:   `{"_id":1,"lines":[{"id":5,"taxes":[{"code":9,"_id":"a"},{"code":2},{"code":1}]}]}`,
+			want:   `{"_id":1,"lines":[{"id":5,"taxes":[{"code":9,"_id":"a"},{"code":2},{"code":1,"_id":NEW}]}]}`,
 		},
 		"the application's own fields": {
 			stored: `{"_id":1,"to":{"address":{"city":"Oslo","zip":1}},"lines":[{"id":5,"gift":true}]}`, open: true,
 			next: `{"_id":1,"to":{"address":{"city":"Rome"}},"lines":[{"id":5},{"id":6}]}`,
-			want: `{"_id":1,"to":{"address":{"city":"Rome","zip":1}},"lines":[{"id":5,"gift":true},{"id":6,"price":null,"taxes":[]}]}`,
+			want: `{"_id":1,"to":{"address":{"city":"Rome","zip":1}},"lines":[{"id":5,"gift":true},{"id":6,"price":null,"taxes":[],"_id":NEW}]}`,
 		},
 	} {
-		if got, _ := bson.MarshalExtJSON(overwritten(t, NewCodec(roots[0]), c.stored, c.next, c.open), false, false); string(got) != c.want {
+		if got, _ := bson.MarshalExtJSON(overwritten(t, NewCodec(roots[0]), c.stored, c.next, c.open), false, false); newID.ReplaceAllString(string(got), "NEW") != c.want {
 			t.Errorf("with %s the document is\n%s, want\n%s", name, got, c.want)
 		}
 	}

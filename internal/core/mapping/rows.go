@@ -31,6 +31,9 @@ func newElementCodec(e *record.Embedding) *Codec {
 	for _, i := range e.Table.Key {
 		c.columns[i].padded = Padded(e.Table, i)
 	}
+	for i := range c.columns {
+		c.columns[i].ordersStrings = c.columns[i].isLong()
+	}
 	return c
 }
 
@@ -42,7 +45,7 @@ func (col *column) appendRows(dst []byte, v record.Value) (_ []byte, _ bson.Type
 				return nil, 0, errNotOne
 			}
 			typ = bson.TypeEmbeddedDocument
-			if dst, err = col.rows.AppendDocument(dst, row); err != nil {
+			if dst, err = col.rows.appendNewElement(dst, row); err != nil {
 				return nil, 0, err
 			}
 		}
@@ -52,13 +55,25 @@ func (col *column) appendRows(dst []byte, v record.Value) (_ []byte, _ bson.Type
 	index := 0
 	for row := range v.Rows() {
 		at := len(dst)
-		if dst, err = col.rows.AppendDocument(appendIndexHeader(dst, index), row); err != nil {
+		if dst, err = col.rows.appendNewElement(appendIndexHeader(dst, index), row); err != nil {
 			return nil, 0, err
 		}
 		dst[at] = byte(bson.TypeEmbeddedDocument)
 		index++
 	}
 	return endDocument(dst, start), bson.TypeArray, nil
+}
+
+// appendNewElement appends the document of an embedded row. Where those may have an _id, it gets one:
+// Mongoose would otherwise make one up as it reads, and then remove or update the row by an _id that is not stored.
+func (c *Codec) appendNewElement(dst []byte, row record.Row) ([]byte, error) {
+	start := len(dst)
+	dst, err := c.AppendDocument(dst, row)
+	if err != nil || !slices.Contains(c.table.Ignored, idField) {
+		return dst, err
+	}
+	id := bson.NewObjectID()
+	return endDocument(append(appendHeader(dst[:len(dst)-1], bson.TypeObjectID, idField), id[:]...), start), nil
 }
 
 // readRows appends the column's value as it stands in a row. The field may be absent.

@@ -87,8 +87,8 @@ func (c *Codec) disorderedID() Spelling {
 type use struct {
 	// keyed says that it tells rows apart, and keyedIfNull that its nulls collide too.
 	keyed, keyedIfNull bool
-	// tested says that the condition compares it with a constant, and ranged that the filter does so by order.
-	tested, ranged bool
+	// listed says that the condition compares it with constants for equality, and ranged that the filter does so by order.
+	listed, ranged bool
 	caseless       bool
 }
 
@@ -98,14 +98,14 @@ func useOf(index record.Index, column int) (u use) {
 	u.caseless = index.Collation != nil && index.Collation.Strength < 3 && !index.Collation.CaseLevel
 	for _, test := range slices.Concat(index.Where...) {
 		if test.Column == column && len(test.Values) > 0 {
-			u.tested, u.ranged = true, u.ranged || test.Operator != record.In
+			u.listed, u.ranged = u.listed || test.Operator == record.In, u.ranged || test.Operator != record.In
 		}
 	}
 	return u
 }
 
 func (col *column) spellings(u use) []Spelling {
-	if !u.keyed && !u.tested {
+	if u.ranged = u.ranged && !col.ordersStrings; !u.keyed && !u.listed && !u.ranged {
 		return nil
 	}
 	s := col.unjudged(u)

@@ -30,6 +30,11 @@ func (c *Codec) unfitValues() []Spelling {
 		if s := col.unfit(); s.Found != nil && !col.Excluded {
 			add(col.field, s.Found, s.Advice)
 		}
+		for _, s := range col.nestedMisfits() {
+			if !col.Excluded {
+				add(col.field, s.Found, s.Advice)
+			}
+		}
 		if col.micros != nil {
 			companion := "$" + col.micros.path
 			add(col.micros, expr(eachNumber(offTheTick(companion, col.Tick())).of(companion)), "as "+inTicks(col.Tick()))

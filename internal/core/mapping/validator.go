@@ -29,7 +29,7 @@ var bsonTypes = map[form][]string{
 }
 
 // Schema returns a MongoDB $jsonSchema that refuses unknown fields, those that must not be missing,
-// wrong types, and numbers and text that do not fit. It does not look into jsonb. Unfit has the rest.
+// wrong types, and numbers and text that do not fit. Unfit has the rest.
 // The fields with the excused paths may be missing all the same.
 func (c *Codec) Schema(excused ...string) bson.D { return c.schemaOf(c.root, excused) }
 

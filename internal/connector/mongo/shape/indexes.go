@@ -145,7 +145,7 @@ func (s *Shaper) BuildAll(ctx context.Context, c *store.Collection, step store.G
 		return err
 	}
 	err = s.build(ctx, c, step, indexes)
-	if err != nil || !c.Table.HasClaims() && (len(indexes) == 0 || !indexes[0].Unique) {
+	if err != nil || !c.Table.HasClaims() && (len(indexes) == 0 || !indexes[0].Unique) && len(c.Spellings(store.RefusesSourceSpellings)) == 0 {
 		return err
 	}
 	// If this call was late, it has put unique indexes in the way of a new copy.

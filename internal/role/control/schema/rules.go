@@ -88,14 +88,15 @@ func (f *Follower) Waive(ctx context.Context, request api.WaiveRequest) (api.Not
 
 // waive returns a revision that defines the tables of some rules anew, so that the plan is stored with its file.
 func (s catalog) waive(ctx context.Context, now schedule.Situation, names []string) (migration.Revision, error) {
-	precheck.Waive(slices.Collect(maps.Values(s.tables)), names)
+	precheck.Waive(record.WithEmbedded(slices.Collect(maps.Values(s.tables))), names)
 	r := s.diff(now)
 	for _, name := range names {
 		if err := refuseSharedName(s.described(now), name); err != nil {
 			return r, err
 		}
 		tables := slices.DeleteFunc(s.described(now), func(t *record.Table) bool {
-			return !t.Loses(name) && !slices.ContainsFunc(t.OtherRules, func(rule record.Rule) bool { return precheck.RuleEntry(rule.Name, t.Name) == name }) &&
+			loses := func(member *record.Table) bool { return member.Loses(name) }
+			return !slices.ContainsFunc(t.Family(), loses) && !slices.ContainsFunc(t.OtherRules, func(rule record.Rule) bool { return precheck.RuleEntry(rule.Name, t.Name) == name }) &&
 				!slices.ContainsFunc(t.Takeovers, func(takeover record.Takeover) bool { return takeover.AcceptedBy(name) })
 		})
 		if len(tables) == 0 {
