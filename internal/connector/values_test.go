@@ -3,7 +3,6 @@ package connector
 import (
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -151,8 +150,6 @@ func (j judges) mayRefuse(value any) bool {
 			return j.mayRefuse(value["values"])
 		case bson.A:
 			return slices.ContainsFunc(value, j.mayRefuse)
-		case float64: // a key with over 18 places, or at a scale with over 16 digits before them
-			return table.Key[0] == 0 && (math.Mod(value, 1.0/(1<<18)) != 0 || column.Scale != nil && math.Abs(value) >= 1e16)
 		case string: // a number that a Decimal128 holds, or one too long for that at its scale, with an exponent
 			text, err := record.AppendDecimal(nil, []byte(value), column.Scale)
 			return err == nil && mapping.Decimal(text, column.Scale != nil, false).IsNumber() || column.Scale != nil && strings.ContainsAny(value, "eE")

@@ -29,6 +29,15 @@ func oddValues() []any {
 	return values
 }
 
+// hasPaddedString reports whether a document has a string for a Decimal128, which reads only because an earlier release wrote such.
+func hasPaddedString(codec *mapping.Codec, document bson.Raw, row record.Row) bool {
+	written, _ := codec.AppendDocument(nil, row)
+	fields, _ := document.Elements()
+	return slices.ContainsFunc(fields, func(f bson.RawElement) bool {
+		return f.Value().Type == bson.TypeString && bson.Raw(written).Lookup(f.Key()).Type == bson.TypeDecimal128
+	})
+}
+
 func TestValidatorRefusesNoDocumentThatARowCanHold(t *testing.T) {
 	t.Parallel()
 	db := mongotest.New(t, mongotest.Options{CacheGiB: 0.25}).Admin.Database("unused")
@@ -59,7 +68,7 @@ func TestValidatorRefusesNoDocumentThatARowCanHold(t *testing.T) {
 			r.Fatal(err)
 		}
 		for _, document := range failing {
-			if _, err := codec.AppendRow(nil, document); err == nil {
+			if row, err := codec.AppendRow(nil, document); err == nil && !hasPaddedString(codec, document, row) {
 				r.Fatalf("%v refuses %v", validator, document)
 			}
 		}

@@ -252,19 +252,24 @@ func (col *column) hasOtherDigits(scale int, pattern string) bson.D {
 		return op("$or", append(where(path, "$gte", powerOfTen(exponent, "")), op("$nor", where(path, "$eq", math.Inf(1)))...),
 			append(where(path, "$lte", powerOfTen(exponent, "-")), op("$nor", where(path, "$eq", math.Inf(-1)))...))
 	}
-	long := reaches(decimalDigits - scale)
-	fine := ifType("$"+path, "double", hasRemainder("$"+path, doubleStep), false)
-	large := append(where(path, "$type", "double"), reaches(doubleWhole)...)
-	other := op("$or", otherString(path, longDecimal+"("+pattern+")"), long)
 	if !col.padded { // every Decimal128 is then written as one
-		other = op("$or", otherString(path, longWithoutZeros+"("+pattern+")"), op("$and", long, op("$or", large, fine)))
+		return op("$or", otherString(path, longWithoutZeros+"("+pattern+")"), ifType("$"+path, "double", isLongDouble("$"+path), false))
 	}
+	other := op("$or", otherString(path, longDecimal+"("+pattern+")"), reaches(decimalDigits-scale))
+	fine := ifType("$"+path, "double", hasRemainder("$"+path, doubleStep), false)
 	if col.inKey && col.Scale != nil { // the tests of doubles would refuse some that are keys
 		return other
 	} else if col.inKey {
 		return op("$or", other, fine)
 	}
-	return op("$or", other, large, fine)
+	return op("$or", other, append(where(path, "$type", "double"), reaches(doubleWhole)...), fine)
+}
+
+// isLongDouble holds for a finite double of over 34 digits. One has n decimal places just if it has n binary ones.
+func isLongDouble(v string) bson.D {
+	lastPlace := op("$pow", 2.0, op("$subtract", op("$floor", op("$log10", "$$a")), decimalDigits-1))
+	long := op("$or", op("$gte", "$$a", powerOfTen(decimalDigits, "")), hasRemainder("$$a", lastPlace))
+	return let(op("$cond", op("$and", op("$gt", "$$a", 0), op("$lt", "$$a", math.Inf(1))), long, false), op("$abs", v))
 }
 
 func op(operator string, operands ...any) bson.D {
