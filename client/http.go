@@ -81,7 +81,7 @@ func (c *Client) requestOf(ctx context.Context, method, url string, body []byte,
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return refusal(response)
+		return refusal(response, body != nil)
 	}
 	if err := json.NewDecoder(response.Body).Decode(reply); err != nil {
 		return lost(body != nil, err)
@@ -89,12 +89,16 @@ func (c *Client) requestOf(ctx context.Context, method, url string, body []byte,
 	return nil
 }
 
-// refusal reads a reply that is not a success.
-func refusal(response *http.Response) *Error {
+// refusal reads a reply that is not a success. A proxy gives its own when it has lost the gateway.
+func refusal(response *http.Response, writes bool) *Error {
 	text, _ := io.ReadAll(io.LimitReader(response.Body, 64<<10))
 	var body wire.ErrorBody
 	if json.Unmarshal(text, &body) == nil && body.Error != nil {
 		return fromWire(body.Error)
 	}
-	return newError(CodeInvalid, fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(text)))
+	err := fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(text))
+	if response.StatusCode >= http.StatusInternalServerError {
+		return lost(writes, err)
+	}
+	return newError(CodeInvalid, err)
 }

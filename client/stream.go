@@ -73,7 +73,7 @@ func (g *gateway) connect(ctx context.Context) (*stream, error) {
 	conn, upgraded := response.Body.(io.ReadWriteCloser)
 	if response.StatusCode != http.StatusSwitchingProtocols || !upgraded {
 		defer response.Body.Close()
-		return nil, fmt.Errorf("%s: %w", g.url, refusal(response))
+		return nil, fmt.Errorf("%s: %w", g.url, refusal(response, false))
 	}
 	return newStream(conn), nil
 }

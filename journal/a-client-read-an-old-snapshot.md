@@ -17,7 +17,7 @@
 | No snapshot | A transaction would see half a payment |
 | Reading the first document | It waits for a prepared transaction there |
 
-The first try bounded the read with `min: {_id: MaxKey}`, which MongoDB refuses as an empty range. A timestamp sorts after every key too.
+The first try bounded the read with `min: {_id: MaxKey}`, which MongoDB refuses as an empty range. A timestamp sorts after every key too. The clients' drill then lost the reply to the read's commit, and the other router answered the driver's repeat with error 50940. So any failure of that commit now leads to another try.
 
 **Test.** `TestEachClientOutlastsAnotherRoutersWriteADeadRouterAndADeadShard` writes through one router and calls through the other.
 

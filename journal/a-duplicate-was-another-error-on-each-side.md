@@ -6,7 +6,7 @@
 
 **Cause.** Nothing translated them.
 
-**Fix.** `insert`, `update`, `once` and PostgreSQL's commit give `ValueTaken`, with the driver's error as its cause. MongoDB has ended the transaction by then, so work that goes on is no longer retried for 30 s.
+**Fix.** `insert`, `update`, `once` and PostgreSQL's commit give `ValueTaken`, with the driver's error as its cause. MongoDB has ended the transaction by then, so work that goes on is no longer retried for 30 s. Work that catches it and returns gets it again on either side, and no commit is sent. The first fix missed that on PostgreSQL, which the clients' drill showed.
 
 **Test.** `TestEachClientConformsOnEitherSideOfTwoShardsAndTwoRouters`, the story of a duplicate.
 

@@ -19,8 +19,8 @@ import (
 var (
 	// passingState matches the fence's refusal, a conflict, a standby, a full server, a lost connection and a shutdown.
 	passingState = regexp.MustCompile(`^(42501|40001|40P01|25006|53300|08|57P)`)
-	// refusedState says that the server has refused the commit itself.
-	refusedState = regexp.MustCompile(`^(22|23|40001|40P01|42|P0)`)
+	// doubtfulState matches none, a lost connection, and a server that is failing. Any other is a refusal of the commit, as a deferred trigger's can be.
+	doubtfulState = regexp.MustCompile(`^($|08|40003|53|57|58|XX)`)
 )
 
 func stateOf(err error) string {
@@ -28,14 +28,6 @@ func stateOf(err error) string {
 		return failure.Code
 	}
 	return ""
-}
-
-// written returns a write's error, with a duplicate as ErrValueTaken.
-func written(err error) error {
-	if stateOf(err) == "23505" {
-		return fmt.Errorf("%w: %w", ErrValueTaken, err)
-	}
-	return err
 }
 
 func inStep(ctx context.Context, step func(context.Context) error) error {
@@ -59,15 +51,19 @@ func (db *DB) onSource(ctx context.Context, body func(context.Context, *Tx) erro
 		return again, err
 	}
 	defer func() { _ = inStep(ctx, tx.Rollback) }() // If it fails, the driver closes the connection.
-	err = body(ctx, &Tx{SQL: tx, writer: source{tx}})
+	writer := source{tx, new(error)}
+	err = body(ctx, &Tx{SQL: tx, writer: writer})
+	if err == nil && conn.Conn().PgConn().TxStatus() == 'E' { // The work has gone on after a failed statement.
+		return stop, cmp.Or(*writer.taken, pgx.ErrTxCommitRollback)
+	}
 	committing := err == nil
 	if committing {
-		err = written(inStep(ctx, tx.Commit))
+		err = writer.written(inStep(ctx, tx.Commit))
 	}
 	switch state := stateOf(err); {
-	case err == nil || errors.Is(err, pgx.ErrTxCommitRollback):
+	case err == nil:
 		return stop, err
-	case committing && !refusedState.MatchString(state):
+	case committing && doubtfulState.MatchString(state):
 		return unknown, err
 	case state == "25006":
 		_ = conn.Conn().Close(ctx) // The next may reach the primary.
@@ -95,7 +91,20 @@ func requireFence(ctx context.Context, tx pgx.Tx, tables map[string]models.Table
 }
 
 // source writes rows on PostgreSQL.
-type source struct{ pgx.Tx }
+type source struct {
+	pgx.Tx
+	// taken keeps an ErrValueTaken, in case the work goes on.
+	taken *error
+}
+
+// written returns a write's error, with a duplicate as ErrValueTaken.
+func (s source) written(err error) error {
+	if stateOf(err) == "23505" {
+		*s.taken = fmt.Errorf("%w: %w", ErrValueTaken, err)
+		return *s.taken
+	}
+	return err
+}
 
 func quote(c models.Column) string { return pgx.Identifier{c.Name}.Sanitize() }
 
@@ -150,7 +159,7 @@ func (s source) insertWith(ctx context.Context, t models.Table, row cells, claus
 	}
 	var drawn []string
 	for _, c := range t.Columns {
-		cast := map[side.DefaultKind]string{side.DefaultNumber: "::int8", side.DefaultUUID: "::uuid"}[c.Default]
+		cast := map[side.DefaultKind]string{side.DefaultNumber: "::int8", side.DefaultUUID: "::text::uuid"}[c.Default]
 		if _, ok := row.find(c.Name); !ok && cast != "" {
 			drawn, returning = append(drawn, c.Name), append(returning, quote(c)+cast)
 		}
@@ -158,7 +167,7 @@ func (s source) insertWith(ctx context.Context, t models.Table, row cells, claus
 	rows, _ := s.Query(ctx, fmt.Sprintf("INSERT INTO %s %s %s RETURNING %s", t.SQL, values, clause, strings.Join(returning, ", ")), q.args...)
 	found, err := pgx.CollectRows(rows, pgx.CollectableRow.Values)
 	if err != nil || len(found) == 0 {
-		return nil, written(err)
+		return nil, s.written(err)
 	}
 	filled := Row{}
 	for i, name := range drawn {
@@ -174,5 +183,5 @@ func (s source) update(ctx context.Context, t models.Table, key, values cells) (
 	var q statement
 	sql := fmt.Sprintf("UPDATE %s SET %s WHERE %s", t.SQL, q.bind(values.stored(), "%s = $%d", ", "), q.bind(key, "%s = $%d", " AND "))
 	tag, err := s.Exec(ctx, sql, q.args...)
-	return tag.RowsAffected() > 0, written(err)
+	return tag.RowsAffected() > 0, s.written(err)
 }

@@ -66,18 +66,21 @@ func (t Try) Run(ctx context.Context, work func(context.Context) error, settings
 		return err
 	}
 	ctx = mongo.NewSessionContext(ctx, session)
+	committed, commitSent := false, false
+	defer func() { // The work may panic.
+		if committed {
+			session.EndSession(ctx)
+		} else {
+			go release(context.WithoutCancel(ctx), slices.Concat(t.Uses, t.Locks), commitSent, err)
+		}
+	}()
 	if err = session.StartTransaction(settings...); err == nil {
 		err = work(ctx)
 	}
-	commitSent := err == nil
-	if commitSent {
+	if commitSent = err == nil; commitSent {
 		err = t.step(ctx, session.CommitTransaction)
 	}
-	if err == nil {
-		session.EndSession(ctx)
-	} else {
-		go release(context.WithoutCancel(ctx), slices.Concat(t.Uses, t.Locks), commitSent, err)
-	}
+	committed = err == nil
 	return err
 }
 

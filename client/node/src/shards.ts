@@ -1,6 +1,7 @@
 // What a transaction on a sharded cluster needs, and the driver does not do: a snapshot of the present, and no lock left behind.
 import { setTimeout as sleep } from "node:timers/promises";
 import { type ClientSession, type Db, type FindOptions, Timestamp } from "mongodb";
+import { Unavailable } from "./errors.js";
 
 /** How long one call to MongoDB may take. */
 export const stepMs = 10_000;
@@ -51,7 +52,9 @@ export class Present {
     try {
       session.startTransaction({ readConcern: "local", ...durable });
       for (const collection of collections) await visit(this.db, collection, { session, maxTimeMS: stepMs });
-      await session.commitTransaction();
+      await session
+        .commitTransaction()
+        .catch((cause) => Promise.reject(new Unavailable("the shards have not confirmed a read", { cause })));
     } finally {
       session.endSession().catch(ignore);
     }

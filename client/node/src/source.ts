@@ -5,8 +5,8 @@ import { type Column, type Filled, keyOf, type Row, stored, type Table, type Try
 
 // The fence's refusal, a conflict, a standby, a full server, a lost connection and a shutdown.
 const passing = /^(42501|40001|40P01|25006|53300|08|57P)/;
-// The server has refused the commit itself.
-const refused = /^(22|23|40001|40P01|42|P0)/;
+// No state, a lost connection, and a server that is failing. Any other is a refusal of the commit, as a deferred trigger's can be.
+const doubtful = /^($|08|40003|53|57|58|XX)/;
 
 const quote = (column: Column) => `"${column.name.replaceAll('"', '""')}"`;
 const equal = (columns: Column[], first: number) => columns.map((c, i) => `${quote(c)} = $${first + i}`);
@@ -23,6 +23,8 @@ export class SourceTry implements Try {
   private connection: PoolClient | undefined;
   private broken = false;
   private over = false;
+  /** Why the commit fails, if the work catches this and goes on. */
+  private taken: ValueTaken | undefined;
 
   constructor(
     private readonly pool: Pool,
@@ -63,7 +65,9 @@ export class SourceTry implements Try {
 
   private write(statement: string, values: unknown[], sql = this.sql) {
     return sql.query(statement, values).catch((cause) => {
-      throw codeOf(cause) === "23505" ? new ValueTaken(`another row has the value under ${cause.constraint}`, { cause }) : cause;
+      if (codeOf(cause) !== "23505") throw cause;
+      this.taken = new ValueTaken(`another row has the value under ${cause.constraint}`, { cause });
+      throw this.taken;
     });
   }
 
@@ -101,7 +105,9 @@ export class SourceTry implements Try {
     const values = columns.length
       ? `(${columns.map(quote)}) OVERRIDING SYSTEM VALUE VALUES (${columns.map((_, i) => `$${i + 1}`)})`
       : "DEFAULT VALUES";
-    const returning = drawn.length ? `RETURNING ${drawn.map((c) => `${quote(c)}::text`)}` : "";
+    const returning = drawn.length
+      ? `RETURNING ${drawn.map((c) => `${quote(c)}${c.default === "number" ? "::int8" : ""}::text AS ${quote(c)}`)}`
+      : "";
     const result = await this.write(
       `INSERT INTO ${table.sql} ${values} ${clause} ${returning}`,
       columns.map((c) => row[c.name]),
@@ -121,6 +127,8 @@ export class SourceTry implements Try {
   }
 
   async commit(): Promise<void> {
+    // Only a savepoint can have undone it.
+    if (this.taken) await this.own.query("SELECT").catch(() => Promise.reject(this.taken));
     const { command } = await this.write("COMMIT", [], this.own);
     if (command !== "COMMIT") throw new TidemarkError("a statement failed and its error was caught, so the transaction was rolled back");
   }
@@ -128,7 +136,7 @@ export class SourceTry implements Try {
   async fail(error: unknown, committing: boolean): Promise<Verdict> {
     const code = codeOf(error);
     if (!this.connection) return code === undefined || passing.test(code) ? "retry" : "stop";
-    if (committing && !(error instanceof TidemarkError) && !refused.test(code ?? "")) {
+    if (committing && !(error instanceof TidemarkError) && doubtful.test(code ?? "")) {
       this.broken = true;
       return "unknown";
     }

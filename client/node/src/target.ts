@@ -21,7 +21,7 @@ import { now } from "./times.js";
 import { settle } from "./values.js";
 
 // The fence's refusals, what it ends, timeouts and a failover.
-const passing = new Set([13, 371, 11601, 251, 237, 43, 175, 50, 262, 6, 7, 89, 91, 64, 133, 189, 9001, 10107, 11600, 11602, 13435, 13436]);
+const passing = new Set([13, 371, 11601, 251, 237, 43, 175, 50, 262, 6, 7, 89, 91, 133, 189, 9001, 10107, 11600, 11602, 13435, 13436]);
 
 // Reads give each value back as it is stored, whatever the client's own settings are.
 const exact = { useBigInt64: true, promoteLongs: true, promoteValues: true, promoteBuffers: false, raw: false };

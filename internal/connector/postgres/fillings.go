@@ -58,7 +58,7 @@ func (s *Side) Fillings(ctx context.Context, tables []string) (map[string]side.F
 				filled.Kind, filled.Sequence = side.DefaultNumber, strings.TrimPrefix(fillers[filler].SequenceName, "public.")
 			case randomUUID.MatchString(column.Default):
 				filled.Kind = side.DefaultUUID
-			case !described.Generated && (column.Default == "" || strings.HasPrefix(strings.TrimLeft(column.Default, "("), "NULL")):
+			case !described.Generated && !column.HasDefault():
 				continue
 			case !described.Generated && (described.Type == record.Timestamp || described.Type == record.LocalTimestamp):
 				filled = present(described.Type, column.Default, zone)

@@ -97,6 +97,27 @@ stories:
     query: SELECT balance, (SELECT count(*) FROM debits WHERE who = 'WHO') FROM wallets WHERE who = 'WHO'
     rows: (30,2)
 
+  - name: a commit that is refused with the application's own state has a known outcome
+    schema: |
+      CREATE TABLE entries (who text PRIMARY KEY);
+      CREATE FUNCTION unbalanced() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'unbalanced' USING errcode = 'LG001'; END $$;
+      CREATE CONSTRAINT TRIGGER unbalanced AFTER INSERT ON entries DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION unbalanced()
+    only: source
+    calls:
+      - ['failed: ("ERROR|"error|DatabaseError)', '{"steps": [{"do": "insert", "table": "entries", "row": {"who": "WHO"}}]}']
+    query: SELECT count(*) FROM entries
+    rows: (0)
+
+  - name: a number and a UUID are drawn for columns of other types
+    schema: |
+      CREATE SEQUENCE serials;
+      CREATE TABLE vouchers (who text PRIMARY KEY, serial numeric(12,2) DEFAULT nextval('serials'), token char(40) DEFAULT gen_random_uuid())
+    only: source
+    calls:
+      - [done, '{"steps": [{"do": "insert", "table": "vouchers", "row": {"who": "WHO"}}]}']
+    query: SELECT serial > 0, length(token) FROM vouchers WHERE who = 'WHO'
+    rows: (t,36)
+
   - name: a duplicate is taken, and ends its transaction
     schema: CREATE TABLE seats (who text, n int, holder text, PRIMARY KEY (who, n), UNIQUE (who, holder))
     mapping: 'seats: {shard_key: [who]}'
@@ -105,6 +126,7 @@ stories:
       - [taken, '{"steps": [{"do": "insert", "table": "seats", "row": {"who": "WHO", "n": 1, "holder": "c"}}]}']
       - [taken, '{"once": {"table": "seats", "row": {"who": "WHO", "n": 3, "holder": "a"}}}']
       - [taken, '{"steps": [{"do": "update", "table": "seats", "key": {"who": "WHO", "n": 2}, "row": {"holder": "a"}}]}']
+      - [taken, '{"steps": [{"do": "insert", "table": "seats", "row": {"who": "WHO", "n": 1}, "caught": true}]}']
       - ['taken|failed', '{"steps": [{"do": "insert", "table": "seats", "row": {"who": "WHO", "n": 1}, "caught": true}, {"do": "insert", "table": "seats", "row": {"who": "WHO", "n": 4}}]}']
       - [absent, '{"steps": [{"do": "update", "table": "seats", "key": {"who": "WHO", "n": 4}, "row": {"holder": "d"}}]}']
     query: SELECT n, holder FROM seats WHERE who = 'WHO' ORDER BY n

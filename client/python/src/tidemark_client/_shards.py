@@ -15,6 +15,8 @@ from pymongo.database import Database
 from pymongo.errors import PyMongoError
 from pymongo.read_concern import ReadConcern
 
+from ._errors import Unavailable
+
 STEP_SECONDS = 10
 """How long one call to MongoDB may take."""
 PATIENCE_SECONDS = 0.25
@@ -50,7 +52,10 @@ class Reads:
                     session.start_transaction(ReadConcern("local"), DURABLE, PRIMARY)
                     for name in self._collections:
                         visit(self._db[name], session)
-                    session.commit_transaction()
+                    try:
+                        session.commit_transaction()
+                    except PyMongoError as error:
+                        raise Unavailable("the shards have not confirmed a read") from error
             finally:
                 abort(session)
 

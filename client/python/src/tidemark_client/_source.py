@@ -15,8 +15,8 @@ from ._try import Try, Verdict
 
 # The fence's refusal, a conflict, a standby, a full server, a lost connection and a shutdown.
 PASSING = ("42501", "40001", "40P01", "25006", "53300", "08", "57P")
-# The server has refused the commit itself.
-REFUSED = ("22", "23", "40001", "40P01", "42", "P0")
+# A lost connection, and a server that is failing. Any other state is a refusal of the commit, as a deferred trigger's can be.
+DOUBTFUL = ("08", "40003", "53", "57", "58", "XX")
 
 
 def quote(column: Column) -> str:
@@ -38,14 +38,6 @@ def equal(columns: list[Column]) -> list[str]:
     return [f"{quote(c)} = ${i + 1}" for i, c in enumerate(columns)]
 
 
-@contextmanager
-def writing() -> Iterator[None]:
-    try:
-        yield
-    except psycopg.errors.UniqueViolation as error:
-        raise ValueTaken(f"another row has the value under {error.diag.constraint_name}") from error
-
-
 class Source(Try):
     """A transaction on PostgreSQL."""
 
@@ -55,6 +47,8 @@ class Source(Try):
         super().__init__(tables)
         self._pool = pool
         self._connection: psycopg.Connection[Any] | None = None
+        # Why the commit fails, if the work catches this and goes on.
+        self._taken: ValueTaken | None = None
 
     @property
     def sql(self) -> psycopg.Connection[Any]:
@@ -62,8 +56,16 @@ class Source(Try):
             raise TidemarkError("the transaction has ended")
         return self._connection
 
+    @contextmanager
+    def _writing(self) -> Iterator[None]:
+        try:
+            yield
+        except psycopg.errors.UniqueViolation as error:
+            self._taken = ValueTaken(f"another row has the value under {error.diag.constraint_name}")
+            raise self._taken from error
+
     def _execute(self, statement: str, values: list[Any]) -> psycopg.RawCursor[tuple[Any, ...]]:
-        with writing():
+        with self._writing():
             return psycopg.RawCursor(self.sql, row_factory=tuple_row).execute(statement, values)
 
     def _begin(self, expired: bool) -> None:
@@ -103,7 +105,7 @@ class Source(Try):
         drawn = [c for c in table["columns"] if c["name"] not in row and c.get("default") in ("number", "uuid")]
         places = ", ".join(f"${i + 1}" for i in range(len(columns)))
         values = f"({', '.join(map(quote, columns))}) OVERRIDING SYSTEM VALUE VALUES ({places})" if columns else "DEFAULT VALUES"
-        returning = ", ".join([f"{quote(c)}::text" for c in drawn] or ["true"])
+        returning = ", ".join([quote(c) + ("::int8::text" if c["default"] == "number" else "::text") for c in drawn] or ["true"])
         found = self._execute(f"INSERT INTO {table['sql']} {values} {clause} RETURNING {returning}", parameters(columns, row)).fetchone()
         if found is None:
             return None
@@ -117,8 +119,8 @@ class Source(Try):
 
     def _commit(self) -> None:
         if self.sql.info.transaction_status == psycopg.pq.TransactionStatus.INERROR:
-            raise TidemarkError("a statement failed and its error was caught, so the transaction was rolled back")
-        with writing():
+            raise self._taken or TidemarkError("a statement failed and its error was caught, so the transaction was rolled back")
+        with self._writing():
             self.sql.commit()
 
     def _judge(self, error: Exception, committing: bool) -> Verdict:
@@ -127,7 +129,7 @@ class Source(Try):
                 "retry" if isinstance(error, Unavailable) else "unknown" if committing and not isinstance(error, TidemarkError) else "stop"
             )
         code = error.sqlstate or ""
-        if committing and not code.startswith(REFUSED):
+        if committing and (not code or code.startswith(DOUBTFUL)):
             return "unknown"
         if code == "25006":
             self.sql.close()

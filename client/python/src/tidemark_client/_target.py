@@ -25,7 +25,7 @@ from ._try import Try, Verdict
 from ._values import settle_value
 
 # The fence's refusals, what it ends, timeouts and a failover.
-PASSING = {13, 371, 11601, 251, 237, 43, 175, 50, 262, 6, 7, 89, 91, 64, 133, 189, 9001, 10107, 11600, 11602, 13435, 13436}
+PASSING = {13, 371, 11601, 251, 237, 43, 175, 50, 262, 6, 7, 89, 91, 133, 189, 9001, 10107, 11600, 11602, 13435, 13436}
 NO_SUCH_TRANSACTION = 251
 
 
