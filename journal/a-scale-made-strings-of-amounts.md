@@ -23,7 +23,9 @@ Every new copy from a live source sets the mark. Three things followed from that
 - A column that loses its scale would read 10,000 with 29 zeros, where its row has 30. With the source live it is copied again. With the target live, the sweep that follows such a change mends the zeros, as it did for a driver's numbers.
 - A recopy first looks for keys that only the target has, and would have taken each old `_id` for one. It skips that where the `_id` is spelled anew.
 
-**A wrong guess.** The validator first kept the old, rough test of a double in a key, and so refused 1e18, which now reads as one. A property test found that. It now counts a double's digits exactly.
+**Two wrong guesses.** The first fix gave numbers to an old column that only a unique index's condition read, as in `WHERE balance = 0`. The validator allows one spelling there too, so the new one refused the stored strings, and after `finish` the old one refused the new numbers. The tester of the fix (a model) found that. Such a column now keeps its strings.
+
+The validator first kept the old, rough test of a double in a key, and so refused 1e18, which now reads as one. A property test found that. It now counts a double's digits exactly.
 
 **Cost.** The control nodes' record goes to version 5, since v0.7.0 would write such keys twice. A decimal that fits as it stands takes the same path as before. An old table's keys and unique values stay strings if it has finished.
 

@@ -12,7 +12,8 @@ import (
 // This file decides which decimals are stored as strings: those that no Decimal128 gives back.
 //
 // A column without record.Column.DropsZeros may also have strings that are too long only by their last zeros. Those always
-// read. They are still written where MongoDB tells documents apart by the field, since it takes a string and a number for two values.
+// read. They are still written where a key or a unique rule compares the field for equality. MongoDB takes
+// a string and a number for two values, so the validator allows one spelling there, and keeps to it after finish.
 
 // Decimal returns a canonical decimal as a document holds it. Scaled says that its column has a scale, and padded is as in Place.
 func Decimal(text []byte, scaled, padded bool) bson.RawValue {
@@ -94,8 +95,10 @@ func Padded(t *record.Table, column int) bool {
 	if c.DropsZeros || c.Type != record.Decimal || !hasLongDecimals(*c, inKey) {
 		return false
 	}
-	return inKey || slices.Contains(t.ShardKey, column) ||
-		slices.ContainsFunc(t.Indexes, func(index record.Index) bool { return index.Unique && slices.Contains(index.Columns, column) })
+	return inKey || slices.Contains(t.ShardKey, column) || slices.ContainsFunc(t.Indexes, func(index record.Index) bool {
+		u := useOf(index, column)
+		return index.Unique && (u.keyed || u.listed)
+	})
 }
 
 // LosesZeros reports whether a column's successor would read some stored number with fewer last zeros than its row has.

@@ -49,8 +49,11 @@ func TestOnlyADecimalThatNoDecimal128GivesBackIsAString(t *testing.T) {
 }
 
 func TestTableThatAnEarlierReleaseCopiedKeepsTheStringsThatTellRowsApart(t *testing.T) {
-	described := &record.Table{Name: "t", Key: []int{0}, Indexes: []record.Index{{Name: "once", Columns: []int{1}, Unique: true}}}
-	for _, name := range []string{"k", "u", "v"} {
+	described := &record.Table{Name: "t", Key: []int{0}, Indexes: []record.Index{{
+		Name: "once", Columns: []int{1}, Unique: true,
+		Where: record.Condition{{{Column: 3, Operator: record.In, Values: [][]byte{{'0'}}}, {Column: 2, Operator: record.Above, Values: [][]byte{{'0'}}}}},
+	}}}
+	for _, name := range []string{"k", "u", "v", "listed"} {
 		c := prismaDecimal
 		c.Name = name
 		described.Columns = append(described.Columns, c)
@@ -61,17 +64,17 @@ func TestTableThatAnEarlierReleaseCopiedKeepsTheStringsThatTellRowsApart(t *test
 	}
 	followed, _ := mapping.Rules{}.Map([]*record.Table{earlier}, []*record.Table{described})
 	text := "10000." + strings.Repeat("0", 30)
-	row := record.NewRow(record.TextValue(text), record.TextValue(text), record.TextValue(text))
+	row := record.NewRow(record.TextValue(text), record.TextValue(text), record.TextValue(text), record.TextValue(text))
 	types := func(table *record.Table) (types string) {
 		for _, v := range must(bson.Raw(must(mapping.NewCodec(table).AppendDocument(nil, row))).Values()) {
 			types += map[bool]string{true: "n", false: "s"}[v.IsNumber()]
 		}
 		return types
 	}
-	if kept, copied := types(followed[0]), types(mapping.ForNewCopy(followed[0])); kept != "ssn" || copied != "nnn" {
+	if kept, copied := types(followed[0]), types(mapping.ForNewCopy(followed[0])); kept != "ssns" || copied != "nnnn" {
 		t.Errorf("the fields have the types %s, and in a new copy %s", kept, copied)
 	}
-	stored := must(bson.Marshal(bson.D{{Key: "_id", Value: text}, {Key: "u", Value: text}, {Key: "v", Value: text}}))
+	stored := must(bson.Marshal(bson.D{{Key: "_id", Value: text}, {Key: "u", Value: text}, {Key: "v", Value: text}, {Key: "listed", Value: text}}))
 	if back, err := mapping.NewCodec(followed[0]).AppendRow(nil, stored); !bytes.Equal(back, row) {
 		t.Errorf("its strings read as %q: %v", back, err)
 	}
