@@ -14,6 +14,8 @@
 | Search within one statement | A number that is too large is an error, which ends the statement. PostgreSQL 15 cannot test a cast |
 | Let a column that holds no more numbers count as having no room | A sequence that has outgrown an old column would skip nothing for the others. So what refuses even the next three numbers is passed over |
 
+The first version stopped a sequence's numbers while its closed table was locked, which a new tester (a model) found: the server takes the table's lock to print a check or a partition key. A draw now waits 10 ms for that, and otherwise the counter keeps the limit that it had. If it had none yet, that block is bounded by the sequence alone. `TestDrawDoesNotWaitForItsTablesLock` shows it.
+
 **Tests.** `TestSkipsAndReservesGoByWhatTheColumnCanHold` has 20 kinds of column. `TestSpareNumbersLeaveRoomInTheColumn`: 200 numbers took the counter from 30,000 to 50,020 without the fix.
 
 **Cost.** Four more catalog queries for each block that a gateway reserves. A plain integer column needs no trial. Any other needs one for each limit that is out of reach, and about 25 for one that is not, of which the server may log some as errors. The first test makes 20 draws and a skip of 20 sequences in under 3 s, with its setup.

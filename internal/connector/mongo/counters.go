@@ -24,6 +24,7 @@ type counter struct {
 	End        int64      `bson:"end"`
 	Cycles     bool       `bson:"cycles,omitempty"`
 	Fit        *int64     `bson:"fit,omitempty"`
+	FitUnknown bool       `bson:"-"`
 	SharedWith string     `bson:"sharedWith,omitempty"`
 	Beside     string     `bson:"-"`
 	Grant      string     `bson:"-"`

@@ -1,11 +1,14 @@
 package postgres_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
 func TestSkipsAndReservesGoByWhatTheColumnCanHold(t *testing.T) {
@@ -67,4 +70,15 @@ func TestSkipsAndReservesGoByWhatTheColumnCanHold(t *testing.T) {
 		}
 		f.want(fmt.Sprintf("SELECT nextval('t%d_seq')", i), fmt.Sprint(501+skipped))
 	}
+}
+
+func TestDrawDoesNotWaitForItsTablesLock(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, sharedDatabase(t), "CREATE TABLE orders (id serial PRIMARY KEY CHECK (id < 5000))")
+	f.cutOver()
+	f.session(pgtest.Admin).do("BEGIN; LOCK orders")
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	drawn, err := f.side.Draw(ctx, "orders_id_seq", 1, nil)
+	f.require(err == nil && len(drawn.Spare) == 1 && drawn.FitUnknown, "the draw gave %+v, %v", drawn, err)
 }

@@ -119,7 +119,10 @@ func (k Keeper) join(c, source side.Counter) (_ side.Counter, runs []side.Run) {
 	if !k.current(c) || c.Step != source.Step {
 		c.Given, c.Migration, c.Epoch = 0, k.Migration, k.Epoch
 	}
-	c.Sequence, c.Step, c.End, c.Cycles, c.Fit, c.SharedWith = source.Sequence, source.Step, source.End, source.Cycles, source.Fit, source.SharedWith
+	c.Sequence, c.Step, c.End, c.Cycles, c.SharedWith = source.Sequence, source.Step, source.End, source.Cycles, source.SharedWith
+	if !source.FitUnknown {
+		c.Fit = source.Fit
+	}
 	for _, run := range source.Spare {
 		if !binding || ahead(c, run.First) { // Otherwise another draw has overtaken this one, or the source has gone back.
 			runs = append(runs, run)

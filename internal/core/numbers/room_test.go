@@ -24,3 +24,16 @@ func TestSpareNumbersLeaveRoomInTheColumn(t *testing.T) {
 		next(t, s.keeper(1), 5000) // Those that are asked for are given, as nextval would.
 	}
 }
+
+func TestACounterKeepsItsFitWhileTheSourceCannotTell(t *testing.T) {
+	s := newSides(30_000, 1, math.MaxInt64)
+	s.sequence.Fit = new(int64(math.MaxInt16))
+	next(t, s.keeper(1), 1)
+	s.sequence.Fit, s.sequence.FitUnknown = nil, true
+	for range 5 {
+		next(t, s.keeper(1), 1)
+	}
+	if s.stored.Last >= math.MaxInt16 {
+		t.Errorf("6 numbers took the counter to %d", s.stored.Last)
+	}
+}

@@ -19,6 +19,8 @@ type Counter struct {
 	Cycles          bool
 	// Fit, if set, is the furthest number that the sequence's columns can hold, where that comes before End. It bounds only what is kept spare.
 	Fit *int64
+	// FitUnknown says that a lock has kept a Drawer from looking. It is never stored.
+	FitUnknown bool
 	// SharedWith names a table that stays on the source and may draw from the sequence too, if there is one.
 	SharedWith string
 	// Beside names any table that stays there, other than a schema tool's. Grant is a statement without which the sequence cannot be closed. Neither is stored.

@@ -3,6 +3,7 @@ package read
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/connector/postgres/rules"
@@ -27,6 +28,9 @@ const mayFill = `
 		UNION ALL SELECT typed.objid FROM dependents domain
 		JOIN pg_catalog.pg_depend typed ON (typed.classid, typed.refclassid, typed.refobjid) = ('pg_class'::regclass, domain.classid, domain.objid)))`
 
+// fitPatience is short, since a live side's inserts may be waiting for the numbers.
+const fitPatience = 10 * time.Millisecond
+
 // fitted returns a sequence's counter with its Fit.
 func (s *Reader) fitted(ctx context.Context, q sequence) (side.Counter, error) {
 	var tables []uint32
@@ -34,9 +38,11 @@ func (s *Reader) fitted(ctx context.Context, q sequence) (side.Counter, error) {
 	narrowed := q.Counter
 	err := s.Pools.Control.QueryRow(ctx, mayFill, schemas, names, q.oid).Scan(&tables)
 	if err == nil && len(tables) > 0 {
-		err = rules.Narrow(ctx, s.Pools.Control, tables, map[uint32]*side.Counter{q.oid: &narrowed})
+		err = rules.Narrow(ctx, s.Pools.Control, tables, map[uint32]*side.Counter{q.oid: &narrowed}, fitPatience)
 	}
-	if err != nil {
+	if q.FitUnknown = state.Code(err) == state.LockNotAvailable; q.FitUnknown {
+		return q.Counter, nil
+	} else if err != nil {
 		return side.Counter{}, fmt.Errorf("see how many numbers the sequence's columns hold: %w", state.Translate(err))
 	}
 	if narrowed.End != q.End {

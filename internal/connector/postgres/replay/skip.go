@@ -69,5 +69,5 @@ func (s *Receiver) roomToSkip(ctx context.Context, count int64) (map[uint32]*sid
 	if _, err := pgx.ForEachRow(rows, []any{&oid, &c.Last, &c.Step, &c.End}, func() error { sequences[oid] = new(c); return nil }); err != nil {
 		return nil, err
 	}
-	return sequences, rules.Narrow(ctx, s.Pools.Control, filled, sequences)
+	return sequences, rules.Narrow(ctx, s.Pools.Control, filled, sequences, 0)
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -37,7 +39,8 @@ type limit struct {
 }
 
 // Narrow brings the End of some sequences, by their OIDs, in to the furthest number that the columns of some tables can hold.
-func Narrow(ctx context.Context, pool *pgxpool.Pool, tables []uint32, sequences map[uint32]*side.Counter) error {
+// The server prints a check or a partition key only under the table's lock, for which it waits with some patience, or without end if that is 0.
+func Narrow(ctx context.Context, pool *pgxpool.Pool, tables []uint32, sequences map[uint32]*side.Counter, patience time.Duration) error {
 	fillers, drawings, err := fillersWithDefaults(ctx, pool, tables)
 	if err != nil {
 		return err
@@ -49,9 +52,14 @@ func Narrow(ctx context.Context, pool *pgxpool.Pool, tables []uint32, sequences 
 			filled, attributes = append(filled, f.Table), append(attributes, f.Attribute)
 		}
 	}
-	rows, _ := pool.Query(ctx, limitsQuery, filled, attributes)
-	limits, err := pgx.CollectRows(rows, pgx.RowToStructByPos[limit])
-	if err != nil {
+	var limits []limit
+	batch := &pgx.Batch{}
+	batch.Queue("SELECT pg_catalog.set_config('lock_timeout', $1, true)", strconv.FormatInt(patience.Milliseconds(), 10))
+	batch.Queue(limitsQuery, filled, attributes).Query(func(rows pgx.Rows) (err error) {
+		limits, err = pgx.CollectRows(rows, pgx.RowToStructByPos[limit])
+		return err
+	})
+	if err := pool.SendBatch(ctx, batch).Close(); err != nil {
 		return err
 	}
 	owners, err := confine.Owners(ctx, pool, filled, true)
