@@ -12,7 +12,7 @@ Any other document stays, and the sweep reports it as extra. A page from an earl
 A flag on each note would not do: notes are settled in pages, out of order, so an old deletion could win over the insert that followed it. The model shows that each of the three rules is needed.
 
 **What is left.** The model found two orders, each of which needs a lane's batch to act on an earlier stage than its last one did, as a new owner's can until the next barrier. An insert that is passed over then leaves its key listed, so a row that is also lost later is deleted as before. And a stub can be completed to a row that the source never had, which is reported as extra. The setting with lost rows leaves those out.
-A change that replay completes from the table, as for a generated column, still takes an absent row for deleted.
+A change that replay completes from the table, as for a generated column, still takes an absent row for deleted: `TestRowThatIsLostBeforeItsLookupIsNotDeleted`. Leaving such an update out was not built, since its row would keep a unique value that the next change may give to another. Having the server compute the column, as for `every_version`, should work, but needs that table's risks to be checked for all.
 
 **Test.** `TestPlacement/ARereadKeepsWhatTheSourceHasLost`, `TestPlacement/NotesOfAnEarlierReleaseStillDelete`, and the setting "lost rows" of `core/snapshot/loadmodel`.
 
