@@ -10,8 +10,10 @@
 
 The tester proposed asking for all the rows. That had been tried, and missed a payment whose outbox row had been relayed. Doing so only after a delete would bring that bug back for a payment that consumes a hold.
 
+The first form of this fix left such rows out altogether. Its tester (a model) showed a payment whose id was in a table that an unrelated delete could cascade to, and its resend heard `invalid`. So after a delete the gateway also says `exists` if every inserted row is there.
+
 **Cost.** A short query of `pg_constraint` within that read, for a refused transaction that inserts after a delete.
 
-**What is left.** A trigger that deletes a row which the transaction then inserts has the same effect. A row that a delete can cascade to no longer serves as the id, unless it is inserted first.
+**What is left.** A trigger that deletes a row which the transaction then inserts has the same effect. A resend is still declined if its id follows a delete that can cascade to that table, and another of its rows has been removed since. Inserting the id first avoids both.
 
 **Test.** `TestGatewayTakesNoRowForAnotherOrForNone`.

@@ -8,8 +8,10 @@
 
 **Fix.** `schema.Altered` compares the catalog with the plan, and needs only the source. The keys of a table whose files or partitions have changed are `unknown` when the list is made.
 
-The report had only that half. A conversion after the list is made passes the rows' digests wherever it leaves the value alone, as with a balance of 0, and for every insert. So `--apply` compares the catalog too. Once the leader has followed the change, the catalog and the plan agree again. The list therefore keeps the number of the last job, and a table that was copied again after that job is held back.
+The report had only that half. A conversion after the list is made passes the rows' digests wherever it leaves the value alone, as with a balance of 0, and for every insert. So `--apply` compares the catalog too. Once the leader has followed the change, the catalog and the plan agree again. So a table that was copied again since the source opened is held back too.
 
-**Cost.** One reading of the catalog for each page of the list. `VACUUM FULL`, a `TRUNCATE` or a partition with rows also holds a table's transactions back. A list that v0.7.0 made has no job's number, so it holds back any table that was ever copied again. A conversion by `UPDATE` still cannot be told from other writes: it marks the existing keys as changed, but not a stranded insert.
+The tester of this fix (a model) found two faults in it. Columns that had swapped names, or one that was replaced by a new one of its name, passed until the leader had followed that. They now count as altered. And the first form kept the last job's number in the list, which a list of v0.7.0 lacks, so it held back every table that had joined late. The positions that the state already has tell the same.
+
+**Cost.** One reading of the catalog for each page of the list. `VACUUM FULL`, a `TRUNCATE` or a partition with rows also holds a table's transactions back. A conversion by `UPDATE` still cannot be told from other writes: it marks the existing keys as changed, but not a stranded insert.
 
 **Test.** `TestStrandedWritesAreListedAndHeldBackWhereTheSourceHasMovedOn` converts one table before the list and one after, and applies before and after the leader has followed that.

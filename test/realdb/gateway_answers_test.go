@@ -38,6 +38,10 @@ func TestGatewayTakesNoRowForAnotherOrForNone(t *testing.T) {
 	replaceAndPay(amendment...)
 	replaceAndPay(gatewayOp("delete", "file", 1, ""), gatewayOp("insert", "mark", 1, ""), gatewayOp("insert", "file", 1, ""),
 		gatewayOp("put", "page", 1, `"file": 1`), gatewayOp("update", "mark", 1, `"page": 1`))
+	// Here the id itself is in a table that such a delete can reach.
+	sale := []string{gatewayOp("add", "acct", 2, `"bal": -80`), gatewayOp("delete", "file", 2, ""), gatewayOp("insert", "page", 2, `"file": 1`)}
+	m.expectReply(`"results"`, sale...)
+	m.expectReply(`"code":"exists"`, sale...)
 	m.cutover()
 	replaceAndPay(amendment...)
 

@@ -63,7 +63,9 @@ mapping: {kept: {every_version: true}, line: {embed: {in: invoice}}}`})
 		}
 		return all
 	}
-	add := func(table string, amount int) string { return gatewayOp("add", table, 1, fmt.Sprint(`"bal": `, amount)) }
+	add := func(table string, amount int) string {
+		return gatewayOp("add", table, 1, fmt.Sprint(`"bal": `, amount))
+	}
 	adds := func(table string, n int) []string { return slices.Repeat([]string{add(table, 1)}, n) }
 	others := each(10, func(i int) []string { return []string{gatewayOp("add", "acct", 1+i, `"bal": 1`)} })
 

@@ -46,6 +46,7 @@ func TestStrandedWritesAreListedAndHeldBackWhereTheSourceHasMovedOn(t *testing.T
 		CREATE TABLE early (id bigint PRIMARY KEY, bal bigint); INSERT INTO early VALUES (1, 700);
 		CREATE TABLE late (id bigint PRIMARY KEY, bal bigint); INSERT INTO late VALUES (1, 0);
 		CREATE TABLE slim (id bigint PRIMARY KEY, bal bigint, note text); INSERT INTO slim VALUES (1, 700), (2, 12345);
+		CREATE TABLE swap (id bigint PRIMARY KEY, bal bigint, fee bigint);
 		CREATE TABLE gone (id bigint PRIMARY KEY, bal bigint); INSERT INTO gone VALUES (1, 700)`})
 	m.cutover()
 	pay := func(table string) []client.Op { return []client.Op{client.Add(table, client.Values{"bal": 5}, 1)} }
@@ -66,6 +67,7 @@ func TestStrandedWritesAreListedAndHeldBackWhereTheSourceHasMovedOn(t *testing.T
 		{[]client.Op{client.Insert("late", client.Values{"bal": 5}, 2)}, `"late"`},
 		{pay("slim"), `"slim"`},
 		{pay("gone"), `"gone"`},
+		{[]client.Op{client.Insert("swap", client.Values{"bal": 5}, 1)}, `"swap"`},
 	} {
 		txns, notApplied = append(txns, c.ops), append(notApplied, c.why)
 	}
@@ -85,7 +87,7 @@ func TestStrandedWritesAreListedAndHeldBackWhereTheSourceHasMovedOn(t *testing.T
 	if kept := m.cli.Must("kept"); !strings.Contains(kept, "12345") {
 		t.Errorf("the target's row that differed is not kept:\n%s", kept)
 	}
-	m.asAdmin("ALTER TABLE late ALTER bal TYPE bigint USING bal * 100")
+	m.asAdmin("ALTER TABLE late ALTER bal TYPE bigint USING bal * 100", "ALTER TABLE swap RENAME bal TO was; ALTER TABLE swap RENAME fee TO bal; ALTER TABLE swap RENAME was TO fee")
 	for range 2 { // The leader has followed that by the second time.
 		var list strandedList
 		if code := m.cli.JSON(&list, "stranded", "--apply"); code != 1 || len(list.Transactions) != len(txns) {

@@ -47,8 +47,6 @@ type StrandedList struct {
 	Damaged []int  `json:"damaged,omitempty"`
 	// Outside has the tables and collections with writes that are neither on the source nor in the list.
 	Outside []string `json:"outside,omitempty"`
-	// LastJob is the state's when the list was made. A table that has been copied again since then may mean other things by its values.
-	LastJob uint64 `json:"last_job,omitempty"`
 }
 
 // Lacks reports whether the target may have writes that the list has not.

@@ -56,6 +56,8 @@ type txn struct {
 	verdict *wire.Error
 	// declined is a side's refusal that holds unless the transaction was applied before. The ops are then a read of its ids.
 	declined error
+	// sureIDs is as readOfIDs returns it.
+	sureIDs int
 
 	// acceptedBytes and returnedBytes are its shares of the gateway's memory, and opsBytes the size of its keys and rows.
 	acceptedBytes, returnedBytes, opsBytes int
@@ -157,7 +159,7 @@ func (g *gateway) place(v *view, t *txn) *batcher {
 			return nil
 		}
 	} else if t.declined != nil {
-		if t.ops = readOfIDs(t.ops); t.ops == nil { // the other side spells the keys otherwise
+		if t.ops, t.sureIDs = readOfIDs(t.ops); t.ops == nil { // the other side spells the keys otherwise
 			g.finish(t, refusal(t.declined))
 			return nil
 		}

@@ -27,7 +27,7 @@ func Unjoined(ctx context.Context, now schedule.Situation) ([]string, error) {
 	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return slices.Contains(now.State.Left, name) }), err
 }
 
-// Altered has the plan's tables that are gone, or whose rows may have changed with nothing in the log.
+// Altered has the plan's tables that are gone, have lost or renamed a column, or whose rows may have changed with nothing in the log.
 func Altered(ctx context.Context, now schedule.Situation) (map[string]bool, error) {
 	s, err := readCatalog(ctx, now)
 	altered := map[string]bool{}
@@ -43,5 +43,7 @@ func keepsRows(old, t *record.Table) bool {
 		return false
 	}
 	s := pair(old, copyOf(t))
-	return s.storage() == intact && s.values() < rewritten
+	renamed := slices.Contains(s.places, gone)
+	s.pairs(func(was, now *record.Column) { renamed = renamed || was.Name != now.Name })
+	return !renamed && s.storage() == intact && s.values() < rewritten
 }

@@ -104,7 +104,11 @@ func (v *viewing) table(w storedWrite) *record.Table {
 		return nil
 	}
 	t := v.sides.Table(w.Shown.Table)
-	if t == nil || v.shapes.of(t) != w.Shape || v.altered[t.Name] || v.state.Tables[t.Name].Halt != nil || v.state.Tables[t.Name].FirstJob > v.state.Rescue.List.LastJob {
+	if t == nil || v.shapes.of(t) != w.Shape || v.altered[t.Name] {
+		return nil
+	}
+	// One that has been copied again since the source opened may mean other things by its values.
+	if now := v.state.Tables[t.Name]; now.Halt != nil || v.state.Origin.Positions[0].Before(now.Skip[side.Source][0]) {
 		return nil
 	}
 	return t

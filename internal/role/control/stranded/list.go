@@ -54,7 +54,7 @@ func (k *Keeper) list(ctx context.Context, now schedule.Situation) error {
 	if err != nil {
 		return fmt.Errorf("look for new collections: %w", err)
 	}
-	list := plan.StrandedList{Name: path.Base(k.term.NextBatchName()), Outside: append(outside, now.State.Rescue.Lagging...), LastJob: now.State.LastJob}
+	list := plan.StrandedList{Name: path.Base(k.term.NextBatchName()), Outside: append(outside, now.State.Rescue.Lagging...)}
 	found, err := k.gather(ctx, now, &list)
 	if err != nil {
 		return fmt.Errorf("read the stranded writes: %w", err)
