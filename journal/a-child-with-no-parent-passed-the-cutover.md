@@ -13,6 +13,9 @@
 | The lane remembers roots that were missing until it has passed its read | Not built. That is lost with the lane's owner, and covers no grandchild |
 | Put the key on record as drift, which would end by itself | Not built. Drift is kept by a root's key, and an orphaned grandchild has none |
 
-**Test.** `TestLogHaltsAFamilyWhoseChildHasNoParent`, `TestChildWithNoParentBlocksTheCutoverUntilItHasOne`.
+**A first fix** had every such question wait for the failover standbys. A tester (a model) found that a standby 0.4 s behind then gave a lag of 1.2 to 1.8 s, which allows no cutover. Now only a find waits.
+The lane's own read covers the answer about a child. One about a deleted root is not covered: if a failover undoes the later removal of its orphans, only the next audit finds them.
 
-**Cost.** One statement for each embedded table in a batch that has such changes, with one or two index searches for each, and the batch's watermark. A load with triggers off that commits children before their parents now halts the family, where it used to end right.
+**Test.** `TestLogWaitsForNoHeirOverASoundFamily`, `TestLogHaltsAFamilyWhoseChildHasNoParent`, `TestChildWithNoParentBlocksTheCutoverUntilItHasOne`.
+
+**Cost.** One statement for each embedded table in a batch that has such changes, with one or two index searches for each. A load with triggers off that commits children before their parents now halts the family, where it used to end right.

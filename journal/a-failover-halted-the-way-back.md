@@ -20,4 +20,4 @@ The spool does not wait. Its next append finds the gap, and the feed stores a ne
 
 **Test.** `TestWayBackOutlastsAFailoverThatLosesItsBatches`, `TestLosingABatchThatNoCheckpointHasIsNoLossOfData`.
 
-**Cost**, counted and not timed. One more round trip for each batch. With such standbys, a lane commits one batch for each of their lags, so the way back is up to two lags further behind, and so is a rollback's drain. The way back stands for up to 15 s when one of them dies.
+**Cost.** With a standby 1.5 s behind, a tester (a model) saw a lag of 2.5 s, so a rollback needed `--max-pause`. At 0.6 s it needed none. One more round trip for each batch. With such standbys, a lane commits one batch for each of their lags, so the way back is up to two lags further behind, and so is a rollback's drain. The way back stands for up to 15 s when one of them dies.

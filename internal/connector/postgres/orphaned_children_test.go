@@ -8,6 +8,17 @@ import (
 	"github.com/tidemark/tidemark/internal/core/plan"
 )
 
+func TestLogWaitsForNoHeirOverASoundFamily(t *testing.T) {
+	f := withInvoices(t, "")
+	log := f.openLog(f.start)
+	f.exec("INSERT INTO lines VALUES (13, 1); DELETE FROM invoices WHERE id = 2")
+	for head, at := f.head(), f.start; at.Before(head); {
+		batch, err := log.Next(f.ctx)
+		f.require(err == nil && batch.Seen == 0, "the batch took the watermark %d: %v", batch.Seen, err)
+		at = batch.Through
+	}
+}
+
 func TestLogHaltsAFamilyWhoseChildHasNoParent(t *testing.T) {
 	f := withInvoices(t, "")
 	log := f.openLog(f.start)

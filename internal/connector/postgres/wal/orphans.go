@@ -54,12 +54,12 @@ func (s Source) doubtParents(b *batch) map[place]doubtedParents {
 }
 
 // findOrphans turns all the changes that a link was asked about into faults, if it has a row with no parent.
+// Only a find waits for the heirs. A lane's read of the family comes later and waits for them, and a second wait would add to the lag.
 func (s Source) findOrphans(ctx context.Context, b *batch) error {
 	if len(s.lineage) == 0 {
 		return nil
 	}
 	for at, doubted := range s.doubtParents(b) {
-		b.ahead = true
 		problem, err := s.Orphans(ctx, at.parent, at.column, doubted.keys)
 		changed := errors.Is(err, catalog.ErrChanged)
 		if changed {
@@ -74,6 +74,7 @@ func (s Source) findOrphans(ctx context.Context, b *batch) error {
 		if fence, err := s.State.Fence(ctx); err != nil || fence.Step == side.Sealed || fence.Step == side.Standby {
 			return err
 		}
+		b.ahead = true
 		for _, c := range doubted.changes {
 			c.Kind, c.Problem, c.Orphaned = side.Reshape, problem, !changed
 		}
