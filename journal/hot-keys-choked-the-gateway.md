@@ -26,6 +26,19 @@
 
 The guess that 4 would end the refusals was wrong. They came from the length of a turn, and not from bad luck.
 
+**Rates on that machine** say little, and do not show the goal of 80%. With 3,000 adds a second offered to two gateways, on 50,000 rows of a replica set, these were served in single runs of 6 to 8 s:
+
+| | Load | No hot key | Hot keys |
+|---|---|---|---|
+| Before | 30 | 2,977 | 393 |
+| Before | 41 | 1,450 | 232 |
+| The fix | 39 | 1,955 | 2,263 |
+| Without sending a key that is under way to the hot ones, and with groups joining them only after 20 losses | 33 | 1,536 | 2,483 |
+| Also with no group joining them, and 5 only below 16 transactions | 47 to 54 | 974 | 688 |
+
+So a starved server fails on a small table even with no hot key, before the fix and after: groups grow until each shares some key with another. Whether the fix brings that on sooner is not known.
+Through eight gateways, at 1,600 a second on 100,000 rows, the fix served 1,566 and 1,258, and the other keys' p99 went from 0.8 s to 8 s.
+
 **Options that were not built.**
 
 - *One owner for each hot key,* to which the other gateways pass its writes. No turns would be needed. But gateways do not know each other, and a second hop is another way to `outcome_unknown`.
