@@ -383,6 +383,10 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [Two leaves at once emptied a migration](two-leaves-at-once.md)
 - [`up` stopped every node after a restore of the row store](up-after-a-restore.md)
 - [With an arbiter, a failover undid a driver's writes](an-arbiter-made-the-default-one-member.md)
+- [A failover of the closed PostgreSQL halted the way back](a-failover-halted-the-way-back.md)
+- [A restore after `finish` undid what had come before it](a-restore-after-finish.md)
+- [An older `mongorestore` brings back nothing of a table with claims](an-old-mongorestore-drops-a-table-with-claims.md)
+- [A failover undid what had been read ahead of the log](no-read-ahead-of-a-failover.md)
 
 ### The row store and the document store
 
@@ -516,6 +520,12 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A serial that became an identity gave out used ids after a rollback](a-sequence-that-takes-over.md)
 - [A skipped deletion moved a sequence, and locked tables stopped the way back](a-skipped-deletion-moved-a-sequence.md)
 - [A table's description went stale over identities, sequences and defaults](a-description-that-went-stale.md)
+- [A `finish` without the source gave again what `nextval` had given](a-counter-that-finish-guessed.md)
+- [A sequence that was held at `finish` repeated a number, or stopped all](a-held-sequence-at-finish.md)
+- [A later wave's cutover put a finished wave's counter back](a-later-wave-put-a-counter-back.md)
+- [A rollback gave a removed child's number again](a-removed-childs-number.md)
+- [Skipped and spare numbers outgrew their column](numbers-outgrew-their-column.md)
+- [`finish` closed sequences that SQL still needed](who-owns-a-sequence.md)
 
 ### Excluded columns and `every_version`
 
@@ -627,6 +637,45 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [The route named the wrong side for some tables](a-route-for-the-wrong-table.md)
 - [Two updates grew a row past the limit](updates-past-the-row-limit.md)
 - [Under `fence: gateway` no rights bound the gateway](no-rights-bound-the-gateway-as-fence.md)
+- [A claim beside a generated column never committed](a-claim-beside-a-generated-column.md)
+- [After `finish`, a lookup by a unique index gave another customer's row](a-lookup-gave-anothers-row.md)
+- [A write that was never applied was answered `exists`](a-refused-write-was-told-exists.md)
+- [A resent payment heard that it was declined, where its id could not be read](a-resend-that-could-not-read-its-id.md)
+- [The children of an unreadable document read as absent](children-of-an-unreadable-parent.md)
+- [Hot keys choked the gateway on MongoDB](hot-keys-choked-the-gateway.md)
+- [Many updates of one parent's rows never committed](many-embedded-updates-never-committed.md)
+- [Many versions of one document crashed a shard](many-versions-crashed-a-shard.md)
+
+### The clients
+
+- [A client's next transaction failed after `leave`](a-client-failed-after-a-leave.md)
+- [A client stored 1970 for `DEFAULT 'infinity'`](a-client-filled-in-another-constant.md)
+- [A client filled in `timestamp DEFAULT now()` in UTC](a-client-filled-in-now-in-another-zone.md)
+- [A client's update left a generated column stale](a-client-left-a-generated-column-stale.md)
+- [Node.js and Python left rows locked when a router died](a-client-left-locks-behind-a-dead-router.md)
+- [A payment committed without its credit, since a client read an old snapshot](a-client-read-an-old-snapshot.md)
+- [A client committed to a target that was left, and a reader read a closed source, without end](a-clients-route-never-expired.md)
+- [A client's update missed a row whose key was spelled in another way](a-clients-update-missed-a-respelled-key.md)
+- [A duplicate was another error on each side](a-duplicate-was-another-error-on-each-side.md)
+- [A client turned a forbidden null into the column's default](a-forbidden-null-became-the-default.md)
+- [A commit that PostgreSQL had refused was reported as unknown](a-refused-commit-had-an-unknown-outcome.md)
+- [A repeat with `once` debited the account again](a-repeat-committed-its-triggers.md)
+- [Work of over 10 s never committed](long-work-never-committed.md)
+- [Two writes at once failed on MongoDB, or took one claim twice](parallel-writes-took-a-claim-twice.md)
+- [The clients took other values on each side](the-clients-took-other-values-on-each-side.md)
+- [The Go client stored 1999 cents as 20](the-go-client-stored-what-an-amount-prints.md)
+- [The models ignored the running plan](the-models-ignored-the-plan.md)
+- [The Node.js client committed a part of a transaction that had failed](the-node-client-committed-part-of-a-failed-transaction.md)
+- [A call of the Node.js client hung on a frozen shard](the-node-client-hung-on-a-frozen-shard.md)
+- [The Node.js client took a claimed value twice](the-node-client-took-a-claim-twice.md)
+
+### The way out of a dead target
+
+- [A deploy in an outage kept the stranded writes from being listed](a-deploy-hid-the-stranded-writes.md)
+- [A new table tore payments in silence, or closed the way out of a dead target](a-new-table-and-the-way-out.md)
+- [The only advice after a loss on the target emptied the sound source](advice-that-emptied-the-sound-side.md)
+- [`stranded --apply` deleted rows by a cascade](stranded-apply-cascaded.md)
+- [`stranded --apply` wrote old units over a converted column](stranded-apply-wrote-old-units.md)
 
 ### Fences and switches
 
@@ -804,6 +853,9 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [Two fixes that `check` printed stopped the application's writes](fixes-that-stopped-the-application.md)
 - [Two tables of a plan shared a collection](two-tables-shared-a-collection.md)
 - [What only PostgreSQL does stops at the cutover](what-only-postgresql-does.md)
+- [A default that began with `NULLIF` was taken for none](a-default-that-began-with-null.md)
+- [A word index behind a tenant's column was dropped in silence](a-word-index-behind-a-tenant.md)
+- [The manual's example of a declared index was refused](the-manuals-index-was-refused.md)
 
 ### Values, checks and unique indexes
 
@@ -831,6 +883,11 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [The validator refused a long text that matches its pattern](a-long-text-missed-its-pattern.md)
 - [The validator took values that no row can hold](the-validator-took-values-of-no-row.md)
 - [Unique values that all moved up by one stopped the way back](lanes-that-lock-each-other-out.md)
+- [A date within `jsonb` was acknowledged, and blocked the rollback](a-date-in-jsonb-blocked-the-rollback.md)
+- [A key with microseconds was no Date](a-key-with-microseconds-was-no-date.md)
+- [A column's scale made strings of ordinary amounts](a-scale-made-strings-of-amounts.md)
+- [An embedded table's unique rule missed long decimals](an-embedded-rule-missed-long-decimals.md)
+- [Mongoose's `deleteOne` missed a copied child](mongoose-missed-a-copied-child.md)
 
 ### Replay and the copy
 
@@ -878,6 +935,8 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [With the target down, the source stayed frozen and its log had no cap](duties-that-needed-both-sides.md)
 - [Working transactions were evicted](evictions-of-working-transactions.md)
 - [The copy of a growing table followed its new rows](the-copy-followed-new-rows.md)
+- [An embedded row with no parent was dropped, and the cutover passed](a-child-with-no-parent-passed-the-cutover.md)
+- [A re-read deleted the last copy of a row that the source had lost](a-reread-deleted-the-last-copy.md)
 
 ### Upgrades
 
@@ -916,3 +975,4 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [The suite starved itself](the-suite-starved-itself.md)
 - [The tests that changed with the fixes](the-tests-that-changed-with-the-fixes.md)
 - [The tests that had been made easier, run as they were](the-tests-that-were-made-easier.md)
+- [Four chance failures on 32 cores](four-chance-failures.md)

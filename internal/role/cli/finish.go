@@ -66,7 +66,8 @@ func remarks(report api.FinishReport) (text string) {
 		text += fmt.Sprintf("\nFinishing takes the fields %q from every document for good, since their columns were dropped.", report.Removed)
 	}
 	if len(report.Claimed) > 0 {
-		text += fmt.Sprintf("\nThe tables %q keep their claims and receipts. Whoever gives one of their rows a unique value must go on claiming it, as the gateway does.", report.Claimed)
+		text += fmt.Sprintf("\nThe tables %q keep their claims and receipts. Whoever gives one of their rows a unique value must go on claiming it, as the gateway does."+
+			` Restore them with mongorestore 100.13 or later, or as "Backups" in docs/claims.md shows: 100.11 brings back none of their documents.`, report.Claimed)
 	}
 	if len(report.ClosedSequences) > 0 {
 		text += fmt.Sprintf("\nFinishing closes the sequences %q on the source, and the gateways go on from counters on the target.", report.ClosedSequences)
