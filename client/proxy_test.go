@@ -8,16 +8,16 @@ import (
 )
 
 func TestAProxysFailureIsNoRefusal(t *testing.T) {
-	reply := func(status int) *http.Response {
-		return &http.Response{StatusCode: status, Body: io.NopCloser(strings.NewReader("<html>"))}
+	refused := func(status int, writes bool) *Error {
+		return refusal(&http.Response{StatusCode: status, Body: io.NopCloser(strings.NewReader("<html>"))}, writes)
 	}
-	if failure := refusal(reply(http.StatusBadGateway), false); !failure.Retryable {
+	if failure := refused(http.StatusBadGateway, false); !failure.Retryable {
 		t.Errorf("a read gets %+v", failure)
 	}
-	if failure := refusal(reply(http.StatusBadGateway), true); failure.Applied != AppliedUnknown {
+	if failure := refused(http.StatusBadGateway, true); failure.Applied != AppliedUnknown {
 		t.Errorf("a write gets %+v", failure)
 	}
-	if failure := refusal(reply(http.StatusNotFound), false); failure.Code != CodeInvalid {
+	if failure := refused(http.StatusNotFound, false); failure.Code != CodeInvalid {
 		t.Errorf("a wrong address gets %+v", failure)
 	}
 }

@@ -19,6 +19,8 @@
 
 The first try bounded the read with `min: {_id: MaxKey}`, which MongoDB refuses as an empty range. A timestamp sorts after every key too. The clients' drill then lost the reply to the read's commit, and the other router answered the driver's repeat with error 50940. So any failure of that commit now leads to another try.
 
+A second tester (a model) found that a login which may only insert into a table could then make no transaction. A refused read is now made for each collection alone, and those that are refused are left out. Only that tester's script shows this. A login that may update a table and not read it can still get an old snapshot.
+
 **Test.** `TestEachClientOutlastsAnotherRoutersWriteADeadRouterAndADeadShard` writes through one router and calls through the other.
 
 **Cost.** Transfers through `mongotx` on two shards of one member and two routers, in four alternating runs of 2 s each. The 8 cores were shared, at a load average of 80 to 170, so only the ratios mean much.

@@ -18,6 +18,8 @@ Keeping the old route whenever no gateway answers would have left both bugs one 
 
 Treating `switching` as the end of a route would have hidden the wait, but that mark can stay on a healthy target for as long as the source is down.
 
+A second tester (a model) found that an idle table never heard that its route was final. The first final route now has the others renewed. Only that tester's script shows this. A client that makes no call between `finish` and the gateways' end still needs one.
+
 **Tests.** `TestEachClientOutlastsAnotherRoutersWriteADeadRouterAndADeadShard` holds a transaction open through the rollback. `TestEachClientKeepsARouteOnlyWhileThatCannotBeWrong` has the reader and the silent gateway.
 
 **Cost.** That rollback takes 3 s longer. A busy client asks for each table's route once a second. Between a cutover and `finish`, its calls need a gateway. A commit that was already on its way is stranded like those before it, and a gateway that is cut off, which the command names, can still renew a route.

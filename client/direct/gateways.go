@@ -93,15 +93,29 @@ func (g *gateways) route(ctx context.Context, table string, afresh bool) (*route
 	found, _ := g.routes.Load(table)
 	known, ok := found.(*route)
 	if !ok || afresh || known.expired() && !known.unanswered {
-		return g.renew(ctx, table)
+		return g.renewInUse(ctx, table, known)
 	}
 	if !known.Final && time.Now().After(known.due) && known.renewing.CompareAndSwap(false, true) {
 		go func() {
 			defer known.renewing.Store(false)
-			_, _ = g.renew(context.WithoutCancel(ctx), table) // Whoever finds the route expired asks again.
+			_, _ = g.renewInUse(context.WithoutCancel(ctx), table, known) // Whoever finds the route expired asks again.
 		}()
 	}
 	return known, nil
+}
+
+func (g *gateways) renewInUse(ctx context.Context, table string, known *route) (*route, error) {
+	r, err := g.renew(ctx, table)
+	if err == nil && r.Final && (known == nil || !known.Final) {
+		// The idle tables have most likely moved for good too, and the gateways may be gone by their next use.
+		go g.routes.Range(func(idle, found any) bool {
+			if !found.(*route).Final {
+				_, _ = g.renew(context.WithoutCancel(ctx), idle.(string))
+			}
+			return true
+		})
+	}
+	return r, err
 }
 
 // renew returns the old route if no gateway answers.

@@ -122,9 +122,23 @@ func (p *present) join(collections []*mongo.Collection) *read {
 		p.mu.Lock()
 		r.begun = true
 		p.mu.Unlock()
-		r.err = within(context.Background(), readTime, func(ctx context.Context) error { return readPresent(ctx, collections) })
+		r.err = within(context.Background(), readTime, func(ctx context.Context) error { return readPermitted(ctx, collections) })
 	}()
 	return r
+}
+
+// readPermitted leaves out a collection that the login may not read, such as one that it only inserts into.
+func readPermitted(ctx context.Context, collections []*mongo.Collection) error {
+	const unauthorized = 13
+	err := readPresent(ctx, collections)
+	if failure, ok := errors.AsType[mongo.CommandError](err); !ok || failure.Code != unauthorized {
+		return err
+	}
+	err = nil
+	for i := 0; len(collections) > 1 && i < len(collections) && err == nil; i++ {
+		err = readPermitted(ctx, collections[i:i+1])
+	}
+	return err
 }
 
 func readPresent(ctx context.Context, collections []*mongo.Collection) error {

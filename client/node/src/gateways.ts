@@ -72,12 +72,23 @@ export class Gateways {
 
   private async route(table: string, afresh: boolean): Promise<Known> {
     const known = this.routes.get(table);
-    if (!known || afresh || (isExpired(known) && !known.unanswered)) return this.renew(table);
+    if (!known || afresh || (isExpired(known) && !known.unanswered)) return this.renewInUse(table);
     if (!known.final && performance.now() > known.due) {
       known.due = Number.POSITIVE_INFINITY;
-      this.renew(table).catch(() => {}); // Whoever finds the route expired asks again.
+      this.renewInUse(table).catch(() => {}); // Whoever finds the route expired asks again.
     }
     return known;
+  }
+
+  private async renewInUse(table: string): Promise<Known> {
+    const [known, route] = [this.routes.get(table), await this.renew(table)];
+    if (route.final && !known?.final) void this.renewIdle();
+    return route;
+  }
+
+  /** The idle tables have most likely moved for good too, and the gateways may be gone by their next use. */
+  private async renewIdle(): Promise<void> {
+    for (const [table, route] of this.routes) if (!route.final) await this.renew(table).catch(() => {});
   }
 
   /** Returns the old route if no gateway answers. */

@@ -14,6 +14,7 @@ const lockLifeMs = 60_000;
 
 export const durable = { readPreference: "primary", writeConcern: { w: "majority", journal: true }, maxCommitTimeMS: stepMs } as const;
 
+const unauthorized = 13;
 const ignore = () => {};
 
 /** Reaches every shard of a collection, and no document: a timestamp sorts after any key. */
@@ -38,12 +39,20 @@ export class Present {
     this.reads.set(set, reads);
     // All who wait share a read that is yet to begin.
     reads.next ??= Promise.resolve(reads.last).then(() => {
-      const read = this.read(collections);
+      const read = this.readPermitted(collections);
       reads.next = undefined;
       reads.last = Promise.race([read.catch(ignore), sleep(patienceMs, null, { ref: false })]);
       return read;
     });
     await reads.next;
+  }
+
+  /** It leaves out a collection that the login may not read, such as one that it only inserts into. */
+  private async readPermitted(collections: string[]): Promise<void> {
+    await this.read(collections).catch(async (error) => {
+      if (Number(error.code) !== unauthorized) throw error;
+      if (collections.length > 1) await Promise.all(collections.map((collection) => this.readPermitted([collection])));
+    });
   }
 
   /** The commit shows that each answer came from a true primary. A linearizable read would too, but can wait 100 ms for the journal. */

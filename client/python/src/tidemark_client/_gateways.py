@@ -82,7 +82,7 @@ class Gateways:
     def _route(self, table: str, afresh: bool) -> Route:
         known = self._routes.get(table)
         if not known or afresh or (known.expired() and not known.unanswered):
-            return self._renew(table)
+            return self._renew_in_use(table)
         if not known.final and time.monotonic() > known.due:
             known.due = time.monotonic() + RENEW_SECONDS + ROUTE_SECONDS * len(self._urls)
             threading.Thread(target=self._renew_quietly, args=(table,), daemon=True).start()
@@ -90,7 +90,20 @@ class Gateways:
 
     def _renew_quietly(self, table: str) -> None:
         with suppress(TidemarkError):  # Whoever finds the route expired asks again.
-            self._renew(table)
+            self._renew_in_use(table)
+
+    def _renew_in_use(self, table: str) -> Route:
+        known, route = self._routes.get(table), self._renew(table)
+        if route.final and not (known and known.final):
+            threading.Thread(target=self._renew_idle, daemon=True).start()
+        return route
+
+    def _renew_idle(self) -> None:
+        """The idle tables have most likely moved for good too, and the gateways may be gone by their next use."""
+        for table in list(self._routes):
+            with suppress(TidemarkError):
+                if not self._routes[table].final:
+                    self._renew(table)
 
     def _renew(self, table: str) -> Route:
         """Returns the old route if no gateway answers."""

@@ -12,7 +12,7 @@ from bson import Timestamp
 from pymongo.client_session import ClientSession
 from pymongo.collection import Collection
 from pymongo.database import Database
-from pymongo.errors import PyMongoError
+from pymongo.errors import OperationFailure, PyMongoError
 from pymongo.read_concern import ReadConcern
 
 from ._errors import Unavailable
@@ -26,6 +26,7 @@ RELEASE_SECONDS = 0.5
 LOCK_LIFE_SECONDS = 60
 """How long MongoDB keeps a transaction that nobody ends."""
 
+UNAUTHORIZED = 13
 PRIMARY = pymongo.ReadPreference.PRIMARY
 DURABLE = pymongo.WriteConcern("majority", j=True)
 
@@ -44,13 +45,23 @@ class Reads:
         # When the latest read that has succeeded began, and when the next may begin.
         self._covered = self._turn = float("-inf")
 
-    def _read(self) -> None:
+    def _read_permitted(self, collections: frozenset[str]) -> None:
+        """It leaves out a collection that the login may not read, such as one that it only inserts into."""
+        try:
+            self._read(collections)
+        except OperationFailure as error:
+            if error.code != UNAUTHORIZED:
+                raise
+            for name in collections if len(collections) > 1 else ():
+                self._read_permitted(frozenset([name]))
+
+    def _read(self, collections: frozenset[str]) -> None:
         """The commit shows that true primaries have answered. A linearizable read would too, but can wait 100 ms for the journal."""
         with self._db.client.start_session() as session:
             try:
                 with pymongo.timeout(STEP_SECONDS):
                     session.start_transaction(ReadConcern("local"), DURABLE, PRIMARY)
-                    for name in self._collections:
+                    for name in collections:
                         visit(self._db[name], session)
                     try:
                         session.commit_transaction()
@@ -69,7 +80,7 @@ class Reads:
             begun, covered = time.monotonic(), self._covered
             self._turn = turn = begun + PATIENCE_SECONDS
         try:
-            self._read()
+            self._read_permitted(self._collections)
             covered = begun
         finally:
             with self._changed:
