@@ -28,8 +28,10 @@ func upgradeDrill(ctx context.Context, o options, binary, dir string) (err error
 		if p, err = pair.Start(ctx, o.shards, o.members, o.sole); err != nil {
 			return err
 		}
-		if err := p.Postgres.Exec(ctx, pgtest.Admin, pgtest.ForbidEventTriggers); err != nil {
-			return err
+		if o.earlierThan("v0.7.0") { // From then on a cutover needs them.
+			if err := p.Postgres.Exec(ctx, pgtest.Admin, pgtest.ForbidEventTriggers); err != nil {
+				return err
+			}
 		}
 		flags = noEngines
 	}
@@ -43,7 +45,11 @@ func upgradeDrill(ctx context.Context, o options, binary, dir string) (err error
 	}
 	config := op.loadConfig(o)
 	if config.Shards, config.ChurnBytesPerSecond = 1, 0; p != nil {
-		if op.sides = p.Sides(); filepath.Base(o.earlier) < "v0.5.0" {
+		var risks []string
+		if o.secondWave && !o.earlierThan("v0.7.0") {
+			risks = append(risks, "shared_database")
+		}
+		if op.sides = p.Sides(risks...); o.earlierThan("v0.5.0") {
 			op.sides, _, _ = strings.Cut(op.sides, "accept_lost:") // Those releases know no risks of the setup, and the oldest not the field.
 		}
 	} else {
@@ -73,13 +79,15 @@ func upgradeDrill(ctx context.Context, o options, binary, dir string) (err error
 	})
 }
 
+func (o options) earlierThan(release string) bool { return filepath.Base(o.earlier) < release }
+
 // followChangelog takes the steps that it has for a migration under way.
 func (d *drill) followChangelog(ctx context.Context, p *pair.Pair) error {
 	err := p.Postgres.Exec(ctx, pgtest.Admin, pgtest.AllowEventTriggers)
-	if err == nil && !d.sole && filepath.Base(d.earlier) < "v0.5.0" {
+	if err == nil && !d.sole && d.earlierThan("v0.5.0") {
 		err = d.insist(ctx, nil, "waive", "shared_cluster")
 	}
-	if err == nil && d.secondWave {
+	if err == nil && d.secondWave && d.earlierThan("v0.7.0") {
 		err = d.insist(ctx, nil, "waive", "shared_database")
 	}
 	return err
