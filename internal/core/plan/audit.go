@@ -6,7 +6,7 @@ import "github.com/tidemark/tidemark/internal/core/side"
 // It is the part of a sweep that does not reach the rows as the copy did.
 const AuditKeys TaskKind = "audit"
 
-// DamagedIndex is what an audit finds, or a log that meets an embedded row with no parent. It halts its table.
+// DamagedIndex is what an audit finds. It halts its table.
 const DamagedIndex FaultKind = "damaged index"
 
 // Scanner returns what reads the task's range.

@@ -60,8 +60,6 @@ func TableFault(change *side.Change, live bool, shard int) error {
 	fault := &Fault{Kind: Reshaped, Live: live, Shard: shard, Table: change.Table.Name, Detail: change.Problem}
 	if change.Kind == side.Truncate {
 		fault.Kind = Truncated
-	} else if change.Orphaned {
-		fault.Kind = DamagedIndex
 	}
 	return fault
 }

@@ -89,8 +89,8 @@ func Place(migration string, role side.Role) string {
 // Sides is a plan with both of its sides open.
 type Sides struct {
 	*Plan
-	Source, Target side.Side
-	byName         map[string]*record.Table
+	Source, Target  side.Side
+	byName, members map[string]*record.Table
 }
 
 // ErrOpenTarget begins the error of an Open that has failed for the target alone.
@@ -112,7 +112,10 @@ func (p *Plan) Open(ctx context.Context, open side.Opener) (*Sides, error) {
 
 // With returns the plan with sides that have been opened for it. One that is not needed may be zero.
 func (p *Plan) With(source, target side.Side) *Sides {
-	s := &Sides{Plan: p, Source: source, Target: target, byName: map[string]*record.Table{}}
+	s := &Sides{Plan: p, Source: source, Target: target, byName: map[string]*record.Table{}, members: map[string]*record.Table{}}
+	for _, t := range record.WithEmbedded(p.Tables) {
+		s.members[t.Name] = t
+	}
 	for _, t := range p.Tables {
 		s.byName[t.Name] = t
 	}
@@ -129,6 +132,9 @@ func (s *Sides) Side(role side.Role) side.Side {
 
 // Table returns the named table, or nil.
 func (s *Sides) Table(name string) *record.Table { return s.byName[name] }
+
+// Member is Table, but also finds a table that is embedded.
+func (s *Sides) Member(name string) *record.Table { return s.members[name] }
 
 // Direction returns the sides as they stand while live is live.
 func (s *Sides) Direction(live side.Role) Direction {

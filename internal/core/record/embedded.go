@@ -59,6 +59,15 @@ func (t *Table) Own() int {
 // Embeds reports whether any table is embedded in t.
 func (t *Table) Embeds() bool { return t.Own() < len(t.Columns) }
 
+// ParentKey returns the key of t that a row which is embedded in one of its columns links to.
+func (t *Table) ParentKey(column int, child Row) Key {
+	var link []Value
+	for _, i := range t.Columns[column].Embeds.Link {
+		link = append(link, child.At(i))
+	}
+	return t.AppendKey(nil, link...)
+}
+
 // WithEmbedded returns each table, followed by all that are embedded under it. A parent comes before its children.
 func WithEmbedded(tables []*Table) []*Table {
 	all := make([]*Table, 0, len(tables))

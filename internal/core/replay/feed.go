@@ -134,6 +134,9 @@ func (f *Feed) deal(ctx context.Context, batch side.LogBatch) error {
 	if err := f.handOverSkipped(ctx, batch.Changes); err != nil {
 		return err
 	}
+	if err := f.accuseParents(ctx, batch.Parents); err != nil {
+		return err
+	}
 	segments := make(parcel, len(f.lanes))
 	for i := range segments {
 		share := len(batch.Changes) / len(segments)
@@ -161,6 +164,18 @@ func (f *Feed) deal(ctx context.Context, batch side.LogBatch) error {
 		f.lanes[i].follower.Hurry(batch.Through)
 	}
 	return f.hand(ctx, segments)
+}
+
+// accuseParents comes before any cursor passes the changes that may have left embedded rows without them.
+func (f *Feed) accuseParents(ctx context.Context, parents []side.Rejection) error {
+	if len(parents) == 0 {
+		return nil
+	}
+	suspects := make([]plan.Suspect, len(parents))
+	for i, parent := range parents {
+		suspects[i] = plan.Suspect{Table: parent.Table.Name, Key: parent.Key}
+	}
+	return f.Accuse(ctx, suspects)
 }
 
 // handOverSkipped comes before any cursor passes the changes that the state says to skip.

@@ -113,11 +113,15 @@ func (f *Feed) readAhead(ctx context.Context, requests []side.LookupRequest, boo
 	return entries, seen, nil
 }
 
-// fill takes a root that is gone for one with no children. Its deletion follows in the log.
+// fill takes a root that is gone for one with no children. Its deletion follows in the log, unless its children came without it.
 func fill(write *side.Change, read side.Entry) {
 	t := write.Table
 	if write.Child = nil; read.Problem != "" {
 		write.Kind, write.Row, write.Problem = side.Unfit, nil, read.Problem
+		return
+	}
+	if read.Row == nil && t.Own() == len(t.Key) && !write.Row.Partial() { // Marks alone are a whole row of such a table, and would make one.
+		write.Kind, write.Row, write.Anew = side.Delete, nil, false
 		return
 	}
 	values, found := write.Row.Values(nil, len(t.Columns)), read.Row.Values(nil, len(t.Columns))

@@ -36,7 +36,7 @@ func fullParcel(t *testing.T) parcel {
 	}
 	for field, value := range reflect.ValueOf(full).Fields() {
 		// A mark is whole without its child, no log gives a repair, and no lane is dealt a table's fault.
-		if value.IsZero() && field.Name != "Child" && field.Name != "Repair" && field.Name != "Orphaned" {
+		if value.IsZero() && field.Name != "Child" && field.Name != "Repair" {
 			t.Errorf("a change has a field %s, which a spill must keep too", field.Name)
 		}
 	}

@@ -18,7 +18,14 @@ type Auditor interface {
 	// Misses lists the tables in which Apply found no row for a change that has Existed.
 	// Apply notes that in the batch's own transaction, and Vet fails on a Sealed side while a note remains.
 	Misses(ctx context.Context) ([]Miss, error)
+
+	// MissingParents returns those of some keys that hold no row, though rows are embedded under them. No document holds such
+	// rows, so no comparison would miss them. The table may be embedded itself. No failover undoes what the answer rests on.
+	MissingParents(ctx context.Context, t *record.Table, keys []record.Key) ([]Rejection, error)
 }
+
+// MissingParent begins the Reason of each of an Auditor's MissingParents.
+const MissingParent = "it is absent, and is the parent of"
 
 // Miss stands for rows that were not there, or that a damaged index hid. Only an audit can tell which.
 type Miss struct {

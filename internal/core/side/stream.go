@@ -99,8 +99,6 @@ type Change struct {
 	Inserted bool
 	// Repair says that a comparison has brought the change, and not the log.
 	Repair bool
-	// Orphaned marks a Reshape that stands for a change to a family, after which an embedded row has no parent.
-	Orphaned bool
 	// Reread says that the log lacked part of the change, which was taken from the table as it was later. Another reading may differ.
 	Reread   bool
 	Table    *record.Table // one of Config.Tables
@@ -191,6 +189,8 @@ type LogBatch struct {
 	Urgent bool
 	// Seen, if not 0, is a commit that may be past Through. The changes depend on the side as it was up to then.
 	Seen uint64
+	// Parents has the keys that may hold no row though rows are embedded under them, after these changes: see Auditor.MissingParents.
+	Parents []Rejection
 	// Horizon, if it is not 0, says that the stream has no change after Through with a stamp up to it.
 	// A log that was asked for stamps soon gives one past every stamp so far, of any stream.
 	Horizon Stamp

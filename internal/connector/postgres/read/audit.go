@@ -198,7 +198,7 @@ func auditLinks(ctx context.Context, conn *pgxpool.Conn, parent *catalog.Relatio
 		case err != nil:
 			return "", err
 		case orphans > 0:
-			return orphansProblem(c.Embeds), nil
+			return fmt.Sprintf("some rows of its embedded table %q have no parent by %q, so no document would hold them (delete those, or give them a parent)", r.Table.Name, c.Embeds.Via), nil
 		case hidden > 0:
 			return fmt.Sprintf("the index by which its embedded table %q is read misses rows that the table has (REINDEX TABLE %s)", r.Table.Name, r.SQL), nil
 		}

@@ -16,7 +16,7 @@ func (s *Reader) OpenLog(ctx context.Context, request side.LogRequest) (side.Log
 	if err != nil {
 		return nil, err
 	}
-	source := wal.Source{Slot: s.Slot, State: s.State, Standbys: s.Pools.Standbys, Tables: s.Config.Tables, Relations: relations, Lookup: s.Lookup, Generate: s.generate, Orphans: s.orphans}
+	source := wal.Source{Slot: s.Slot, State: s.State, Standbys: s.Pools.Standbys, Tables: s.Config.Tables, Relations: relations, Lookup: s.Lookup, Generate: s.generate, MissingParents: s.missingParents}
 	log, err := wal.NewReader(ctx, source, request)
 	if err != nil {
 		return nil, err

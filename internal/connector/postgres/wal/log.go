@@ -50,8 +50,8 @@ type Source struct {
 	Lookup func(context.Context, side.LookupRequest) ([]side.Entry, side.Positions, error)
 	// Generate gives logged rows their generated values. Each key now holds the row at its place in present, if any.
 	Generate func(ctx context.Context, t *record.Table, logged, present []record.Row) ([]record.Row, error)
-	// Orphans returns a problem if rows would be embedded in a column of t under one of some keys that t lacks.
-	Orphans func(ctx context.Context, t *record.Table, column int, keys []record.Key) (problem string, err error)
+	// MissingParents returns those of some keys that t lacks, though rows would be embedded under them in a column. It waits for no table's lock.
+	MissingParents func(ctx context.Context, t *record.Table, column int, keys []record.Key) ([]side.Rejection, error)
 
 	lineage lineage
 }

@@ -27,13 +27,7 @@ type place struct {
 func (p place) link() []int { return p.parent.Columns[p.column].Embeds.Link }
 
 // parentOf returns the key that an embedded row links to.
-func (p place) parentOf(row record.Row) record.Key {
-	link := make([]record.Value, len(p.link()))
-	for i, column := range p.link() {
-		link[i] = row.At(column)
-	}
-	return p.parent.AppendKey(nil, link...)
-}
+func (p place) parentOf(row record.Row) record.Key { return p.parent.ParentKey(p.column, row) }
 
 func lineageOf(tables []*record.Table) lineage {
 	all := lineage{}

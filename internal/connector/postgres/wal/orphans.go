@@ -3,20 +3,16 @@ package wal
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 // A session that has triggers off can commit an embedded row with no parent, or delete a parent and leave its children. No
 // document holds such a row, so nothing that compares documents would miss it. The reader asks about each change that could make one.
-
-// doubtedParents are the keys in one link that some changes may have left without a parent.
-type doubtedParents struct {
-	keys    []record.Key
-	changes []*side.Change
-}
 
 // ownChange returns a change as its own table had it.
 func ownChange(c *side.Change) *side.Change {
@@ -27,18 +23,16 @@ func ownChange(c *side.Change) *side.Change {
 }
 
 // doubtParents leaves out a new child whose parent the batch also writes. If that parent goes again, its deletion is doubted.
-func (s Source) doubtParents(b *batch) map[place]doubtedParents {
+func (s Source) doubtParents(b *batch) map[place][]record.Key {
 	written := map[side.RowID]bool{}
 	for i := range b.Changes {
 		if c := ownChange(&b.Changes[i]); c.Kind == side.Put && c.Table.Embeds() {
 			written[side.IDOf(c.Table, c.Key)] = true
 		}
 	}
-	doubted := map[place]doubtedParents{}
+	doubted := map[place][]record.Key{}
+	doubt := func(at place, key record.Key) { doubted[at] = append(doubted[at], key) }
 	for i := range b.Changes {
-		doubt := func(at place, key record.Key) {
-			doubted[at] = doubtedParents{append(doubted[at].keys, key), append(doubted[at].changes, &b.Changes[i])}
-		}
 		switch c := ownChange(&b.Changes[i]); {
 		case c.Kind == side.Delete:
 			for column := c.Table.Own(); column < len(c.Table.Columns); column++ {
@@ -53,31 +47,22 @@ func (s Source) doubtParents(b *batch) map[place]doubtedParents {
 	return doubted
 }
 
-// findOrphans turns all the changes that a link was asked about into faults, if it has a row with no parent.
-// Only a find waits for the heirs. A lane's read of the family comes later and waits for them, and a second wait would add to the lag.
+// findOrphans fills in the batch's Parents. Those are only suspects, so it waits for no heir.
+// Where a table is locked or has changed, it names every key in doubt, and the log goes on for the others.
 func (s Source) findOrphans(ctx context.Context, b *batch) error {
 	if len(s.lineage) == 0 {
 		return nil
 	}
-	for at, doubted := range s.doubtParents(b) {
-		problem, err := s.Orphans(ctx, at.parent, at.column, doubted.keys)
-		changed := errors.Is(err, catalog.ErrChanged)
-		if changed {
-			problem = err.Error()
+	for at, keys := range s.doubtParents(b) {
+		missing, err := s.MissingParents(ctx, at.parent, at.column, keys)
+		if code := state.Code(err); code == state.LockNotAvailable || strings.HasPrefix(code, "42") || errors.Is(err, catalog.ErrChanged) {
+			for _, key := range keys {
+				b.Parents = append(b.Parents, side.Rejection{Table: at.parent, Key: key})
+			}
 		} else if err != nil {
 			return err
 		}
-		if problem == "" {
-			continue
-		}
-		// A closed side's changes are foreign writes, and go on record as they are.
-		if fence, err := s.State.Fence(ctx); err != nil || fence.Step == side.Sealed || fence.Step == side.Standby {
-			return err
-		}
-		b.ahead = true
-		for _, c := range doubted.changes {
-			c.Kind, c.Problem, c.Orphaned = side.Reshape, problem, !changed
-		}
+		b.Parents = append(b.Parents, missing...)
 	}
 	return nil
 }

@@ -103,7 +103,7 @@ func (k *Keeper) Mismatches(ctx context.Context, request api.MismatchesRequest) 
 		page.Next = []byte(next)
 	}
 	for i, v := range verdicts {
-		if t := now.Sides.Table(v.Table); t != nil {
+		if t := now.Sides.Member(v.Table); t != nil {
 			m := mismatchOf(now.State, t, v)
 			m.Episode = episodes[i]
 			page.Mismatches = append(page.Mismatches, m)

@@ -7,6 +7,7 @@
 package drift
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -175,12 +176,12 @@ func (k *Keeper) runRound(ctx context.Context, now schedule.Situation) error {
 	for _, batch := range batches {
 		suspects = append(suspects, batch.Suspects...)
 	}
-	verdicts := k.gather(ctx, now, suspects)
+	verdicts, err := k.judge(ctx, now, suspects)
 	if len(verdicts) > 0 {
-		return k.record(ctx, batches, verdicts)
+		return cmp.Or(k.record(ctx, batches, verdicts), err)
 	}
 	k.rest(ctx, 2*duty.Tick)
-	return nil
+	return err
 }
 
 // rest waits for new suspects, at most so long.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/tidemark/tidemark/internal/core/api"
@@ -67,7 +68,7 @@ func (k *Keeper) Sample(state *plan.State) (keys []api.DriftedKey) {
 	k.sample.mu.Lock()
 	defer k.sample.mu.Unlock()
 	for _, v := range k.sample.verdicts {
-		t := sides.Table(v.Table)
+		t := sides.Member(v.Table)
 		if t == nil {
 			continue
 		}
@@ -75,6 +76,8 @@ func (k *Keeper) Sample(state *plan.State) (keys []api.DriftedKey) {
 		switch live := state.Live; {
 		case v.Detail == side.OrphanInTheWay:
 			key.WayOn = "it is written by itself, once MongoDB has deleted an old copy that a chunk's move left behind"
+		case strings.HasPrefix(v.Detail, side.MissingParent):
+			key.WayOn = fmt.Sprintf("%s; insert it on the %s, or delete its children there", v.Detail, live)
 		case v.Rejected():
 			key.WayOn = fmt.Sprintf("the %s refuses the row, so correct or delete it on the %s", live.Other(), live)
 			if sides.Side(live).As.Schemaless != nil {

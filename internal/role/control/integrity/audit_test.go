@@ -26,6 +26,7 @@ const auditSeconds = 120
 
 // slowAuditor has one miss, in a sound table that takes auditSeconds to audit.
 type slowAuditor struct {
+	side.Auditor
 	side.Reader
 	table     *record.Table
 	forgotten atomic.Bool
