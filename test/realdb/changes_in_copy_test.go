@@ -1,0 +1,61 @@
+package realdb
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
+)
+
+func TestRowsDeletedFromACopiedTableLeaveNoDocumentsWhileAnotherIsCopied(t *testing.T) {
+	m := prepare(t, setup{file: "max_rate: 100kB\n", schema: stagedTable("pay") + `
+		CREATE TABLE outbox (id bigint PRIMARY KEY, body text);
+		INSERT INTO outbox VALUES (0, 'kept');`})
+	m.startStaged("pay")
+	m.awaitDocuments(1, "outbox", bson.M{"body": "kept"})
+	m.cli.Must("throttle", "--hold", "1h")
+	m.sql("INSERT INTO outbox SELECT g, 'sent' FROM generate_series(1, 2000) g")
+	m.awaitDocuments(2000, "outbox", bson.M{"body": "sent"})
+	m.sql("DELETE FROM outbox WHERE id > 0")
+	m.awaitDocuments(0, "outbox", bson.M{"body": "sent"})
+	m.awaitLooks(3)
+	m.awaitCopying()
+	var verdict error
+	if documents := m.count("outbox", bson.M{}); documents > 1 {
+		verdict = fmt.Errorf("one row has %d documents", documents)
+	}
+	knownbug.Expect(t, "a deleted row stays as a document until the whole copy ends", "one row has 2001 documents", verdict)
+}
+
+// The rows that have been loaded grow and the others shrink, so nearly all that is left to read is read for a note.
+func TestRowsThatChangedInAStagedCopyAreReadAgainWithinMaxRate(t *testing.T) {
+	const rate, grown = 100_000, 40_000_000
+	m := prepare(t, setup{file: fmt.Sprintf("max_rate: %dkB\n", rate/1000), schema: stagedTable("acct")})
+	m.startStaged("acct")
+	staging := m.collectionsLike("staged")[0]
+	clitest.Eventually(t, "more staged rows", func() bool { return m.count(staging, bson.M{}) >= 20 })
+	m.cli.Must("throttle", "--hold", "1h")
+	var loaded []string
+	for _, document := range m.find(staging, bson.M{}) {
+		loaded = append(loaded, fmt.Sprint(document.Lookup("_id").AsInt64()))
+	}
+	each := grown / len(loaded)
+	m.sql(fmt.Sprintf("UPDATE acct SET note = '' WHERE id NOT IN (%[1]s); UPDATE acct SET bal = 1, note = repeat('y', %[2]d) WHERE id IN (%[1]s)", strings.Join(loaded, ","), each))
+	clitest.Eventually(t, "the changes to be noted", func() bool { return m.cli.Status().Replay.Changes >= 1000 })
+	m.wantDocuments(0, staging, bson.M{"bal": 1})
+	began := time.Now()
+	m.cli.Must("throttle", "--hold", "0")
+	// The cap would let a sixth of them through in this time.
+	var verdict error
+	for ; verdict == nil && time.Since(began) < time.Minute; time.Sleep(100 * time.Millisecond) {
+		if read := m.count("acct", bson.M{"bal": 1}) * int64(each); read > grown/2 {
+			verdict = fmt.Errorf("%d bytes were read again in %v, at a max_rate of %d", read, time.Since(began), rate)
+		}
+	}
+	knownbug.Expect(t, "the rows that changed in a staged copy are read again at any rate", "were read again", verdict)
+}
