@@ -45,13 +45,7 @@ func upgradeDrill(ctx context.Context, o options, binary, dir string) (err error
 	}
 	config := op.loadConfig(o)
 	if config.Shards, config.ChurnBytesPerSecond = 1, 0; p != nil {
-		var risks []string
-		if o.secondWave && !o.earlierThan("v0.7.0") {
-			risks = append(risks, "shared_database")
-		}
-		if op.sides = p.Sides(risks...); o.earlierThan("v0.5.0") {
-			op.sides, _, _ = strings.Cut(op.sides, "accept_lost:") // Those releases know no risks of the setup, and the oldest not the field.
-		}
+		op.sides = o.earlierSides(p)
 	} else {
 		config.Accounts = 0 // Some releases have no transactions across their own shards.
 	}
@@ -80,6 +74,18 @@ func upgradeDrill(ctx context.Context, o options, binary, dir string) (err error
 }
 
 func (o options) earlierThan(release string) bool { return filepath.Base(o.earlier) < release }
+
+// earlierSides returns the sides of a file that the earlier program takes.
+func (o options) earlierSides(p *pair.Pair) string {
+	switch {
+	case o.earlierThan("v0.5.0"): // Those releases know no risks of the setup, and the oldest not the field.
+		sides, _, _ := strings.Cut(p.Sides(), "accept_lost:")
+		return sides
+	case o.secondWave && !o.earlierThan("v0.7.0"):
+		return p.Sides("shared_database")
+	}
+	return p.Sides()
+}
 
 // followChangelog takes the steps that it has for a migration under way.
 func (d *drill) followChangelog(ctx context.Context, p *pair.Pair) error {
