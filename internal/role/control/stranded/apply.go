@@ -53,6 +53,7 @@ type viewing struct {
 	present map[side.RowID]uint64
 	taken   map[place]bool
 	shapes  shapeSums
+	files   fileSums
 }
 
 // show gives a page's transactions their keys' present states, and with apply first makes those that it can.
@@ -68,7 +69,7 @@ func (k *Keeper) show(ctx context.Context, state *plan.State, page []storedTxn, 
 		}
 		k.tries = loaded
 	}
-	v, reasons := &viewing{Keeper: k, state: state, taken: map[place]bool{}, shapes: shapeSums{}}, make([]string, len(page))
+	v, reasons := &viewing{Keeper: k, state: state, taken: map[place]bool{}, shapes: shapeSums{}, files: fileSums{}}, make([]string, len(page))
 	err = k.term.WithSource(ctx, state, func(sides *plan.Sides) (err error) {
 		if v.altered, err = schema.Altered(ctx, schedule.Situation{State: state, Sides: sides}); err != nil {
 			return err
@@ -104,11 +105,7 @@ func (v *viewing) table(w storedWrite) *record.Table {
 		return nil
 	}
 	t := v.sides.Table(w.Shown.Table)
-	if t == nil || v.shapes.of(t) != w.Shape || v.altered[t.Name] {
-		return nil
-	}
-	// One that has been copied again since the source opened may mean other things by its values.
-	if now := v.state.Tables[t.Name]; now.Halt != nil || v.state.Origin.Positions[0].Before(now.Skip[side.Source][0]) {
+	if t == nil || v.shapes.of(t) != w.Shape || v.altered[t.Name] || v.state.Tables[t.Name].Halt != nil || w.Files != 0 && w.Files != v.files.of(t) {
 		return nil
 	}
 	return t

@@ -37,9 +37,11 @@ type storedTxn struct {
 type storedWrite struct {
 	Shown api.StrandedWrite `json:"shown"`
 	Shape uint64            `json:"shape"`
-	Key   record.Key        `json:"key"`
-	Row   record.Row        `json:"row"`
-	Was   baseline          `json:"was"`
+	// Files, which v0.7.0 did not note, must be the table's too.
+	Files uint64     `json:"files,omitempty"`
+	Key   record.Key `json:"key"`
+	Row   record.Row `json:"row"`
+	Was   baseline   `json:"was"`
 	// Follows numbers the transaction that wrote the key before this one, if any did.
 	Follows int64 `json:"follows,omitempty"`
 }
@@ -90,13 +92,13 @@ func suspects(changes []side.Change) (each []plan.Suspect) {
 
 func (k *Keeper) store(ctx context.Context, list *plan.StrandedList, transactions [][]side.Change, known map[side.RowID]baseline) error {
 	var page []storedTxn
-	bytes, shapes, writers := 0, shapeSums{}, map[side.RowID]int64{}
+	bytes, shapes, files, writers := 0, shapeSums{}, fileSums{}, map[side.RowID]int64{}
 	for i, changes := range transactions {
 		list.Transactions++
 		txn := storedTxn{Number: list.Transactions, Time: changes[0].Order.Time().UTC()}
 		for _, c := range changes {
 			id := side.IDOf(c.Table, c.Key)
-			txn.Writes, bytes = append(txn.Writes, storedWrite{shownWrite(c), shapes.of(c.Table), c.Key, c.Row, known[id], writers[id]}), bytes+c.Bytes()
+			txn.Writes, bytes = append(txn.Writes, storedWrite{shownWrite(c), shapes.of(c.Table), files.of(c.Table), c.Key, c.Row, known[id], writers[id]}), bytes+c.Bytes()
 		}
 		for _, c := range changes {
 			writers[side.IDOf(c.Table, c.Key)] = txn.Number

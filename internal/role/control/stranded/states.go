@@ -63,6 +63,23 @@ func (s shapeSums) of(t *record.Table) uint64 {
 	return s[t]
 }
 
+// fileSums remembers, for each table, a sum that changes once the plan has followed a rewrite, after which a value may mean something else.
+type fileSums map[*record.Table]uint64
+
+func (s fileSums) of(t *record.Table) uint64 {
+	if s[t] == 0 {
+		sum := xxh3.New()
+		for _, member := range t.Family() {
+			fmt.Fprintf(sum, "%s %s;", member.Identity, member.Revision)
+			for _, part := range member.Parts {
+				fmt.Fprintf(sum, "%v;", part.File)
+			}
+		}
+		s[t] = sum.Sum64() | 1
+	}
+	return s[t]
+}
+
 // keySet has keys by table, each once.
 type keySet map[*record.Table]map[string]bool
 
