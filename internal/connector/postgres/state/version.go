@@ -15,8 +15,9 @@ var VersionedCatalogs = []string{
 }
 
 // Every change to a catalog removes a row or gives one a new xmin. That of roles and subscriptions is hidden.
+// Another run of the server, as after a promotion, gives out the same xmins again.
 var versionQuery = `
-	SELECT concat_ws(' ', count(*), sum(xmin::text::int8), current_setting('synchronous_standby_names'), (SELECT sum(hashtext(r::text)) FROM pg_roles r),
+	SELECT concat_ws(' ', count(*), sum(xmin::text::int8), extract(epoch FROM pg_postmaster_start_time()), current_setting('synchronous_standby_names'), (SELECT sum(hashtext(r::text)) FROM pg_roles r),
 	                 ARRAY(SELECT subname FROM pg_subscription WHERE subenabled ORDER BY 1), EXISTS (SELECT FROM pg_catalog.pg_largeobject_metadata)),
 	       EXISTS (SELECT FROM pg_class WHERE relname = 'partitions' AND relnamespace = to_regnamespace('_tidemark') AND has_table_privilege(oid, 'SELECT')),
 	       EXISTS (SELECT FROM pg_class WHERE relname = 'proposals' AND relnamespace = to_regnamespace('_tidemark') AND pg_has_role(relowner, 'USAGE'))
