@@ -387,6 +387,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A restore after `finish` undid what had come before it](a-restore-after-finish.md)
 - [An older `mongorestore` brings back nothing of a table with claims](an-old-mongorestore-drops-a-table-with-claims.md)
 - [A failover undid what had been read ahead of the log](no-read-ahead-of-a-failover.md)
+- [The catalog's memo outlived a promotion](the-catalogs-memo-outlived-a-promotion.md)
 
 ### The row store and the document store
 
@@ -937,6 +938,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [The copy of a growing table followed its new rows](the-copy-followed-new-rows.md)
 - [An embedded row with no parent was dropped, and the cutover passed](a-child-with-no-parent-passed-the-cutover.md)
 - [A re-read deleted the last copy of a row that the source had lost](a-reread-deleted-the-last-copy.md)
+- [A grouped update crashed a router after a resharding](a-grouped-update-crashed-a-router.md)
 
 ### Upgrades
 
@@ -976,3 +978,4 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [The tests that changed with the fixes](the-tests-that-changed-with-the-fixes.md)
 - [The tests that had been made easier, run as they were](the-tests-that-were-made-easier.md)
 - [Four chance failures on 32 cores](four-chance-failures.md)
+- [A suite for eight cores](a-suite-for-eight-cores.md)

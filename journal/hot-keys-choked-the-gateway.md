@@ -39,6 +39,25 @@ The guess that 4 would end the refusals was wrong. They came from the length of 
 So a starved server fails on a small table even with no hot key, before the fix and after: groups grow until each shares some key with another. Whether the fix brings that on sooner is not known.
 Through eight gateways, at 1,600 a second on 100,000 rows, the fix served 1,566 and 1,258, and the other keys' p99 went from 0.8 s to 8 s.
 
+**On 32 cores of their own,** v0.7.0 and the fix took turns, three times each, on 100,000 rows for 8 s. Each cell has the range of the three runs.
+
+| Gateways, MongoDB, adds offered a second | Served with no hot key, either version | With hot keys: v0.7.0 | The fix | The hot keys' p99 with the fix |
+|---|---|---|---|---|
+| 2, a replica set, 4,800 | 4,789 to 4,792 | 2,241 to 2,430 | 4,774 to 4,777 | 0.10 to 0.16 s |
+| 8, two shards, 1,600 | 1,577 to 1,593 | 607 to 682 | 1,457 to 1,547 | 1.3 to 1.6 s |
+| 8, two shards, 4,800 | 4,727 to 4,755 | 716 to 897 | 4,368 to 4,477 | 1.9 to 2.3 s |
+
+The fix refused nothing, and v0.7.0 35% to 77%. So the goal of 80% is met at these rates, which are offered and not the most that can be served.
+
+That run's output cut off the other keys' delays, so a second one took them, on two shards. In one of its three rounds the host withheld about ten cores, and both versions then refused half of 4,800 a second with no hot key. The fix's p99 there was 762 ms without hot keys and 827 ms with them through two gateways, and 7.1 and 6.8 s through eight. The other two rounds:
+
+| Gateways, adds a second | The other keys' p99 with no hot key | With hot keys | v0.7.0 with hot keys |
+|---|---|---|---|
+| 2, 1,600 | 58 and 34 ms | 75 and 73 ms | 1.6 and 4.9 s |
+| 8, 4,800 | 266 and 291 ms | 598 and 389 ms | 8.5 and 7.4 s |
+
+That is 1.3 to 2.2 times, so the goal of at most twice was missed in two of the four.
+
 **Options that were not built.**
 
 - *One owner for each hot key,* to which the other gateways pass its writes. No turns would be needed. But gateways do not know each other, and a second hop is another way to `outcome_unknown`.
