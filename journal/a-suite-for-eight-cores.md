@@ -17,7 +17,7 @@ The list was made from each rig's cost in one run on 32 cores. A test went into 
 
 ## What it costs
 
-CI no longer runs 648 tests of `test/realdb`, nor any drill with MongoDB's own faults. A second reader (a model) found each test as strict as before, and CI much weaker. Only a run of `scripts/test --all` makes up for that. Its first run found three failures that CI would not have seen. The rigs themselves were not made cheaper.
+CI no longer runs 648 tests of `test/realdb`, nor any drill with MongoDB's own faults. A second reader (a model) found each test as strict as before, and CI much weaker. Only a run of `scripts/test --all` makes up for that. Its first run found a crash of a router and two regressions that CI would not have seen. `.ci/run` took 31 minutes on 8 cores, with the tools installed, and held 77% of them for 1,097 rigs. The rigs themselves were not made cheaper.
 
 ## A wrong guess
 

@@ -18,9 +18,9 @@ func TestMigrationThatAnEarlierProgramBeganGoesOnToTheEnd(t *testing.T) {
 		"replica set": {5, []string{"-shards", "0", "-members", "1"}},
 		"sharded":     {10, []string{"-shards", "2", "-members", "1"}},
 	}
-	for _, binary := range clitest.EarlierPrograms(t) {
+	for age, binary := range clitest.EarlierPrograms(t) {
 		moments := map[string][]string{"mid-copy": nil, "after a cutover": {"-after-cutover"}}
-		if filepath.Base(binary) >= "v0.6.0" {
+		if age == 0 || filepath.Base(binary) == "v0.6.0" {
 			moments["mid-copy of a second wave"] = []string{"-second-wave"}
 			moments["after a second wave's cutover"] = []string{"-second-wave", "-after-cutover"}
 		}

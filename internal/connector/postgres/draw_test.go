@@ -132,6 +132,17 @@ func TestEveryCallOfNextvalCountsAsDrawn(t *testing.T) {
 	}
 }
 
+// They cannot be told from numbers that SQL has drawn, and a sequence that may have given some stays open.
+func TestNumbersThatACrashSkipsCountAsDrawn(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), `CREATE TABLE orders (id serial PRIMARY KEY); INSERT INTO orders DEFAULT VALUES`)
+	f.server.Kill()
+	f.ok(f.server.Start(f.ctx))
+	counters, err := f.open().LastNumbers(t.Context())
+	f.ok(err)
+	f.require(counters[0].Last == 33 && *counters[0].Drawn == 33, "it is at %d, and has been drawn to %d", counters[0].Last, *counters[0].Drawn)
+}
+
 func TestSequenceIsClosedOnlyUnderItsLock(t *testing.T) {
 	t.Parallel()
 	f := prepared(t, sharedDatabase(t), "CREATE TABLE held (id serial PRIMARY KEY)")

@@ -167,7 +167,8 @@ func insist(try func() error) {
 }
 
 func TestNoNumberIsGivenTwiceThoughDispensersMissSwitchesAndSwapsFail(t *testing.T) {
-	for _, s := range []*sides{newSides(0, 1, math.MaxInt64), newSides(math.MaxInt64, -7, math.MinInt64)} {
+	for round := range 4 {
+		s, drawsFirst := []*sides{newSides(0, 1, math.MaxInt64), newSides(math.MaxInt64, -7, math.MinInt64)}[round%2], round < 2
 		s.lossy = true
 		var given sync.Map
 		note := func(drawn []int64) {
@@ -184,12 +185,14 @@ func TestNoNumberIsGivenTwiceThoughDispensersMissSwitchesAndSwapsFail(t *testing
 			dispensers = append(dispensers, dispenser(t, s.keeper(epoch)), dispenser(t, s.keeper(epoch)))
 			var all sync.WaitGroup
 			all.Go(func() { _ = s.keeper(epoch).Set(t.Context()) })
-			if epoch == 19 { // Only one that a gateway has drawn from is sure to be handed over.
+			if epoch == 19 && drawsFirst { // Only one that a gateway has drawn from is sure to be handed over.
 				insist(func() error {
 					drawn, err := dispenser(t, s.keeper(epoch)).Next(t.Context(), "s", 1)
 					note(drawn)
 					return err
 				})
+			}
+			if epoch == 19 {
 				all.Go(func() { insist(func() error { return s.keeper(epoch).HandOver(t.Context()) }) })
 			}
 			for _, d := range dispensers {
@@ -201,7 +204,9 @@ func TestNoNumberIsGivenTwiceThoughDispensersMissSwitchesAndSwapsFail(t *testing
 			}
 			all.Wait()
 		}
-		s.lossy = false
+		if s.lossy = false; !drawsFirst { // The hand-over raced the counter's setting, and may have left the sequence open.
+			must(t, s.keeper(19).HandOver(t.Context()))
+		}
 		note(next(t, s.alone(0), 5000))
 	}
 }
