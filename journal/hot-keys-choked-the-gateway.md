@@ -58,6 +58,8 @@ That run's output cut off the other keys' delays, so a second one took them, on 
 
 That is 1.3 to 2.2 times, so the goal of at most twice was missed in two of the four.
 
+Commit `dd7d814d`, which is kept in the history, has a variant that leaves chance conflicts out of the hot keys' queue. It was no faster on the starved machine, and was not timed on a quiet one.
+
 **Options that were not built.**
 
 - *One owner for each hot key,* to which the other gateways pass its writes. No turns would be needed. But gateways do not know each other, and a second hop is another way to `outcome_unknown`.
