@@ -23,7 +23,7 @@ func TestGroupThatMeetsAnotherGatewaysLockTakesNoRowForHeld(t *testing.T) {
 		f.ok(err)
 		f.ok(f.side.NewGroup(&v.State, 1<<20).Execute(ctx, []side.Txn{put(1)}, make([]side.Outcome, 1), false))
 		err = f.side.Execute(side.Deferring(side.Promptly(f.ctx)), f.attempt, []side.Txn{put(1)})[0].Err
-		f.require(errors.Is(err, side.ErrDeferred), "among other keys it got %v", err)
+		f.require(!errors.Is(err, side.ErrHeld), "among other keys it got %v", err)
 		f.require(f.side.WaitForTurn() == 0, "that counts as a wait for a turn")
 		outcomes := f.side.Execute(side.Promptly(f.ctx), f.attempt, []side.Txn{put(1), put(2)})
 		err = outcomes[0].Err

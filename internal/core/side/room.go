@@ -62,7 +62,7 @@ func RoomFor(ctx context.Context) *Room {
 }
 
 // TurnTaker is a side whose calls fail, and are run again, where they would otherwise wait for each other.
-// Transactions that write, and that share a key even if they only read it, should gather in one call at a time. So should those that get ErrDeferred.
+// Transactions that write, and that share a key even if they only read it, should gather in one call at a time.
 type TurnTaker interface {
 	// WaitForTurn returns the longest that a prompt call which may not defer has waited for other calls, since it was last asked.
 	WaitForTurn() time.Duration

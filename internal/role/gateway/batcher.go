@@ -14,8 +14,8 @@ const (
 	// While n batches run, the next starts n² times batchSpacing after the last, or
 	// when it is full. A call costs both its ends as much as a dozen transactions do.
 	batchSpacing = time.Millisecond
-	// A sparing queue has about sparingCalls under way however long each takes, unless they are full or some have stalled.
-	sparingCalls = 3
+	// A sparing queue has about sparingCalls under way however long each takes, until sparingTxns wait. Larger batches would meet each other's keys.
+	sparingCalls, sparingTxns = 3, 16
 )
 
 // batcher hands transactions to run, in a few batches at a time. A batch is
@@ -59,7 +59,7 @@ func (b *batcher) add(t *txn) (taken, start bool) {
 	}
 	b.backlog.add(t.work())
 	b.queue = append(b.queue, t)
-	return true, len(b.queue) == 1 || len(b.queue) == maxBatchTxns
+	return true, len(b.queue) == 1 || b.sparing && len(b.queue) == sparingTxns || len(b.queue) == maxBatchTxns
 }
 
 func (b *batcher) start() {
@@ -136,7 +136,7 @@ func (b *batcher) wait(now time.Time) time.Duration {
 		steps *= b.running
 	}
 	step := batchSpacing
-	if b.sparing {
+	if b.sparing && len(b.queue) < sparingTxns {
 		step = max(step, b.callTime/(sparingCalls*sparingCalls*sparingCalls))
 	}
 	spacing := time.Duration(steps)*step - now.Sub(b.started)

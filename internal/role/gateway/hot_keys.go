@@ -51,7 +51,7 @@ func (h *hotKeys) appendKeys(keys []uint64, txn side.Txn) []uint64 {
 	return keys[:first+len(slices.Compact(keys[first:]))]
 }
 
-// anyIn reports whether a transaction has a key that is hot, or that the side is busy with.
+// anyIn reports whether a transaction has a hot key.
 func (h *hotKeys) anyIn(txn side.Txn) bool {
 	keys := h.appendKeys(make([]uint64, 0, 8), txn)
 	h.mu.Lock()
@@ -61,7 +61,7 @@ func (h *hotKeys) anyIn(txn side.Txn) bool {
 			h.before = nil
 		}
 	}
-	return slices.ContainsFunc(keys, func(key uint64) bool { return h.open[key] > 0 || h.now[key]+h.before[key] >= hotMeetings })
+	return slices.ContainsFunc(keys, func(key uint64) bool { return h.now[key]+h.before[key] >= hotMeetings })
 }
 
 // watching returns an executor whose keys are open during each call.

@@ -41,10 +41,8 @@ func TestWritesOfAHotKeyShareNoCallWithOthers(t *testing.T) {
 			hasID := func(id int64) func(side.Txn) bool {
 				return func(txn side.Txn) bool { return txn[0].Table.RowOfKey(txn[0].Key).At(0).Int() == id }
 			}
-			if slices.ContainsFunc(txns, hasID(others+1)) && side.MayDefer(ctx) {
-				return slices.Repeat([]side.Outcome{{Err: side.ErrDeferred}}, len(txns))
-			} else if slices.ContainsFunc(txns, hasID(hot)) && txns[0].Writes() {
-				if hotCalls.Add(1) > 1 && side.MayDefer(ctx) {
+			if slices.ContainsFunc(txns, hasID(hot)) && txns[0].Writes() {
+				if hotCalls.Add(1) > hotMeetings+1 && side.MayDefer(ctx) {
 					t.Error("a write of the hot key went with those of other keys")
 				}
 				<-release
@@ -56,18 +54,19 @@ func TestWritesOfAHotKeyShareNoCallWithOthers(t *testing.T) {
 	})
 	r.client = r.dial(client.Config{Gateways: []string{url}})
 	var paying sync.WaitGroup
-	paying.Go(func() { r.do(deposit(hot)) })
-	r.eventually("the first call", func() bool { return hotCalls.Load() == 1 })
+	for n := range int64(hotMeetings + 1) {
+		paying.Go(func() { r.do(deposit(hot)) })
+		r.eventually("a call that meets those before", func() bool { return hotCalls.Load() > n })
+	}
 	for id := range int64(others) {
 		paying.Go(func() { r.do(client.Get("accounts", hot), deposit(1+id)) })
 		paying.Go(func() { r.do(deposit(hot)) })
 	}
-	r.eventually("the second call", func() bool { return hotCalls.Load() > 1 })
+	r.eventually("a call in turn", func() bool { return hotCalls.Load() > hotMeetings+1 })
 	r.do(client.Put("accounts", client.Values{"balance": 0}, others+2)) // It does not wait for those.
 	close(release)
 	paying.Wait()
-	r.do(deposit(others + 1))
-	if got := r.do(client.Get("accounts", hot)).Rows[0].Int("balance"); got != others+1 {
+	if got := r.do(client.Get("accounts", hot)).Rows[0].Int("balance"); got != others+hotMeetings+1 {
 		t.Errorf("the hot row has %d", got)
 	}
 }

@@ -21,9 +21,7 @@ const (
 	lastingTime      = 500 * time.Millisecond
 	// halfConflicts is how many each half may meet.
 	halfConflicts = 2
-	// A group that has lost so many turns shares a key with more than a chance neighbor.
-	lostTurns = 8
-	// lastingTurn is lastingTime for locks. By then those of a gateway that has stalled are evicted.
+	// lastingTurn is lastingTime for a call that waits for its turn. By then those of a gateway that has stalled are evicted.
 	lastingTurn = store.AbandonedAfter + lastingTime
 )
 
@@ -41,6 +39,9 @@ type patience struct {
 // watchConflicts returns a filter for the errors of one group's tries, which turns a lasting conflict into a kind of side.ErrBlocked.
 func (s *Server) watchConflicts(ctx context.Context, p *patience) func(error) error {
 	began, conflicts, lasting, refusal := time.Now(), 0, lastingTurn, errNoTurn
+	if side.MayDefer(ctx) { // It is not one of the calls that take turns.
+		lasting = lastingTime
+	}
 	return func(err error) error {
 		if !side.IsPrompt(ctx) || !store.HasCode(err, codeWriteConflict) {
 			return err
@@ -53,11 +54,8 @@ func (s *Server) watchConflicts(ctx context.Context, p *patience) func(error) er
 		if conflicts++; p.ended.IsZero() && conflicts >= lastingConflicts && time.Since(began) >= lasting {
 			p.ended = time.Now()
 		}
-		switch {
-		case !p.ended.IsZero() && conflicts >= halfConflicts:
+		if !p.ended.IsZero() && conflicts >= halfConflicts {
 			return refusal
-		case conflicts >= lostTurns && side.MayDefer(ctx) && errors.Is(refusal, errNoTurn):
-			return side.ErrDeferred
 		}
 		return err
 	}
