@@ -9,8 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"go.mongodb.org/mongo-driver/v2/bson"
-
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
@@ -41,15 +39,12 @@ func (r *rig) keepCold(ctx context.Context, dir string) {
 	}()
 }
 
-func (r *rig) keepShardsCold(ctx context.Context, cluster *mongotest.Cluster) error {
+func (r *rig) keepShardsCold(ctx context.Context, cluster *mongotest.Cluster) {
 	for _, set := range cluster.Sets {
-		options, err := set.Members[0].Run(ctx, bson.D{{Key: "getCmdLineOpts", Value: 1}})
-		if err != nil {
-			return err
+		for _, member := range set.Members {
+			r.keepCold(ctx, member.DataDir())
 		}
-		r.keepCold(ctx, options.Lookup("parsed", "storage", "dbPath").StringValue())
 	}
-	return nil
 }
 
 // bytesRead returns what some processes and their children have read from disk.

@@ -23,17 +23,18 @@ import (
 )
 
 type settings struct {
-	tidemarks, upFlags, fileLines   []string
-	gateways                        []string
-	dsync, schema                   string
-	postgresURL, mongoURL           string
-	cacheMiB                        int
-	rounds, shards, tables          int
-	scale                           float64
-	swapEvery, largeHot             int64
-	writesPerSecond, readsPerSecond int
-	duration, limit, control, every time.Duration
-	embed, limits, json, running    bool
+	tidemarks, upFlags, fileLines         []string
+	gateways                              []string
+	dsync, schema                         string
+	postgresURL, mongoURL                 string
+	cacheMiB                              int
+	rounds, shards, members, tables       int
+	scale                                 float64
+	swapEvery, largeHot                   int64
+	writesPerSecond, readsPerSecond       int
+	duration, limit, control, every       time.Duration
+	memberDelay                           time.Duration
+	embed, limits, json, running, standby bool
 }
 
 // gatewayFigures send requests to the gateways.
@@ -55,8 +56,8 @@ func command() *cobra.Command {
 		Short: "Measure migrations from PostgreSQL to MongoDB. Figures: " + strings.Join(names, ", "),
 		Args:  cobra.MatchAll(cobra.MinimumNArgs(1), cobra.OnlyValidArgs), ValidArgs: names,
 		RunE: func(c *cobra.Command, args []string) error {
-			if s.rounds < 1 || s.tables < 1 || s.scale <= 0 || s.writesPerSecond < 1 || s.readsPerSecond < 1 || s.duration <= 0 {
-				return errors.New("--rounds, --tables, --scale, --writes, --reads and --duration must be positive")
+			if s.rounds < 1 || s.members < 1 || s.tables < 1 || s.scale <= 0 || s.writesPerSecond < 1 || s.readsPerSecond < 1 || s.duration <= 0 {
+				return errors.New("--rounds, --members, --tables, --scale, --writes, --reads and --duration must be positive")
 			}
 			if _, known := schemas[s.schema]; !known {
 				return fmt.Errorf("there is no schema %q", s.schema)
@@ -78,6 +79,9 @@ func command() *cobra.Command {
 	flags.StringVar(&s.postgresURL, "postgres", "", "the `URL` of a PostgreSQL superuser (default: start a server here)")
 	flags.StringVar(&s.mongoURL, "mongodb", "", "the `URL` of a MongoDB root user, with every mongos (default: start servers here)")
 	flags.IntVar(&s.shards, "shards", 0, "shards of the MongoDB that is started here; 0 is a replica set")
+	flags.IntVar(&s.members, "members", 1, "members of each replica set that is started here")
+	flags.DurationVar(&s.memberDelay, "member-delay", 0, "how late their primaries hear what a secondary has stored, as over a network")
+	flags.BoolVar(&s.standby, "standby", false, "give the PostgreSQL that is started here a hot standby")
 	flags.IntVar(&s.cacheMiB, "cache", 0, "give PostgreSQL and each shard so many `MiB` of cache, at least 256, and keep their files out of the kernel's")
 	flags.StringVar(&s.schema, "schema", "plain", "plain, indexed (three secondary indexes) or unique (one of those is unique)")
 	flags.StringSliceVar(&s.tidemarks, "tidemark", []string{"./tidemark"}, "the tidemark programs, which take turns")

@@ -72,6 +72,16 @@ func (r *rig) startPostgres(ctx context.Context) error {
 	r.postgresURL, r.postgresPIDs = server.URL(pgtest.Admin), []int{server.PID()}
 	r.undo = append(r.undo, func(context.Context) error { return server.Close() })
 	r.keepCold(ctx, server.Dir)
+	if !r.standby {
+		return nil
+	}
+	standby, err := server.LaunchStandby(ctx, "standby")
+	if err != nil {
+		return err
+	}
+	r.postgresPIDs = append(r.postgresPIDs, standby.PID())
+	r.undo = append(r.undo, func(context.Context) error { return standby.Close() })
+	r.keepCold(ctx, standby.Dir)
 	return nil
 }
 
@@ -79,8 +89,9 @@ func (r *rig) startMongo(ctx context.Context) error {
 	if r.mongoURL != "" {
 		return nil
 	}
-	cacheGiB := cmp.Or(float64(r.cacheMiB)/1024, 16/float64(max(r.shards, 1)))
-	cluster, err := mongotest.Start(ctx, mongotest.Options{Shards: r.shards, CacheGiB: cacheGiB, OplogMiB: 4096})
+	members := max(r.members, 1)
+	cacheGiB := cmp.Or(float64(r.cacheMiB)/1024, 16/float64(max(r.shards, 1)*members))
+	cluster, err := mongotest.Start(ctx, mongotest.Options{Shards: r.shards, Members: members, CacheGiB: cacheGiB, OplogMiB: 4096 / members, FailPoints: r.memberDelay > 0})
 	if err != nil {
 		return err
 	}
@@ -91,7 +102,8 @@ func (r *rig) startMongo(ctx context.Context) error {
 	for _, p := range cluster.Routers {
 		r.routerPIDs = append(r.routerPIDs, p.PID())
 	}
-	if err := r.keepShardsCold(ctx, cluster); err != nil {
+	r.keepShardsCold(ctx, cluster)
+	if err := r.delayMembers(ctx, cluster); err != nil {
 		return err
 	}
 	database, err := cluster.NewDatabase(ctx)
@@ -99,6 +111,24 @@ func (r *rig) startMongo(ctx context.Context) error {
 		r.mongoURL = database.AdminURL
 	}
 	return err
+}
+
+// delayMembers holds up each report of a secondary's progress, and so each wait for a majority.
+func (r *rig) delayMembers(ctx context.Context, cluster *mongotest.Cluster) error {
+	if r.memberDelay == 0 {
+		return nil
+	}
+	delay := bson.D{{Key: "configureFailPoint", Value: "failCommand"}, {Key: "mode", Value: "alwaysOn"}, {Key: "data", Value: bson.M{
+		"failCommands": bson.A{"replSetUpdatePosition"}, "failInternalCommands": true, "blockConnection": true, "blockTimeMS": r.memberDelay.Milliseconds(),
+	}}}
+	for _, set := range cluster.Sets {
+		for _, member := range set.Members {
+			if _, err := member.Run(ctx, delay); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // withDatabase changes a URL's database, and its user unless that is nil.
