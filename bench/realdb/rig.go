@@ -64,8 +64,8 @@ func (r *rig) startPostgres(ctx context.Context) error {
 	if r.postgresURL != "" {
 		return nil
 	}
-	cache := fmt.Sprintf("shared_buffers = %dMB", cmp.Or(r.cacheMiB, 4096))
-	server, err := pgtest.Launch(ctx, pgtest.Options{Settings: slices.Concat(postgresSettings, []string{cache})})
+	settings := append(slices.Clip(postgresSettings), fmt.Sprintf("shared_buffers = %dMB", cmp.Or(r.cacheMiB, 4096)))
+	server, err := pgtest.Launch(ctx, pgtest.Options{Settings: settings})
 	if err != nil {
 		return err
 	}
@@ -75,7 +75,7 @@ func (r *rig) startPostgres(ctx context.Context) error {
 	if !r.standby {
 		return nil
 	}
-	standby, err := server.LaunchStandby(ctx, "standby")
+	standby, err := server.LaunchStandby(ctx, "standby", settings...)
 	if err != nil {
 		return err
 	}
