@@ -20,6 +20,8 @@ type party struct {
 	together bool
 	// yields says that a batch which other lanes keep waiting is given up, and not tried again.
 	yields bool
+	// divisible says that the lane can send less, and so need not try the same batch for ever.
+	divisible bool
 	// notes are those that the batch settles.
 	notes []side.Notes
 }
@@ -74,12 +76,15 @@ func (by party) commit(ctx context.Context, writes []side.Change, through side.P
 			moves[i].To.Batches |= side.Bookmarked
 		}
 	}
-	batch := side.Batch{Lane: first.id, From: moves[0].From, To: moves[0].To, Changes: writes, With: moves[1:], Together: by.together, Passed: first.passing, Notes: by.notes}
+	batch := side.Batch{Lane: first.id, From: moves[0].From, To: moves[0].To, Changes: writes, With: moves[1:], Together: by.together, Passed: first.passing, Notes: by.notes, Divisible: by.divisible}
 	for _, l := range lanes[1:] {
 		batch.Passed = append(slices.Clip(batch.Passed), l.passing...)
 	}
-	started, unknown := time.Now(), false
-	err := first.feed.Outlast.Do(ctx, func(ctx context.Context) error {
+	started, unknown, outlast := time.Now(), false, first.feed.Outlast
+	if by.divisible {
+		outlast = nil
+	}
+	err := outlast.Do(ctx, func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, applyTimeout)
 		defer cancel()
 		err := retry.Until(ctx, func() (bool, error) {
@@ -95,6 +100,8 @@ func (by party) commit(ctx context.Context, writes []side.Change, through side.P
 	})
 	if errors.Is(err, side.ErrCursorMoved) {
 		err = landed(ctx, lanes, moves, unknown)
+	} else if by.divisible && MayPass(err) && !errors.Is(err, side.ErrBlocked) && ctx.Err() == nil {
+		err = first.withdraw(ctx, moves, err)
 	}
 	if err != nil {
 		return err

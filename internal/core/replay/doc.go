@@ -9,6 +9,11 @@
 // Lanes wait for each other only when their rows collide on a unique value: see meeting.
 // A shard that is slow or down delays no other's lanes: see part, spill and Outlaster.
 //
+// # The size of a batch
+//
+// Behind a backlog, batches for a sharded MongoDB grow for as long as they commit within 2 s. One that times out, or that
+// the receiver has no room for, is sent again in pieces, and the size then grows back slowly: see batchSize.
+//
 // # Coalescing
 //
 // While a batch is in flight, later changes to a key replace earlier ones in the next, column by column. So a hot key

@@ -59,9 +59,10 @@ type lane struct {
 }
 
 func newLane(feed *Feed, part *part, number int, id side.Lane) *lane {
+	standby, lanes := feed.Direction.Standby.Layout(), len(feed.Checkpoints)
 	return &lane{
-		feed: feed, part: part, number: number, id: id, shard: feed.Direction.Standby.Layout().ShardOf(id.Index),
-		queue: newQueue(BatchBytes(len(feed.Checkpoints))), follower: feed.Followers[number], seen: coalescer{}, owed: map[side.RowID]owed{},
+		feed: feed, part: part, number: number, id: id, shard: standby.ShardOf(id.Index),
+		queue: newQueue(newBatchSize(BatchBytes(lanes), mostBytes(standby, id.Index, lanes))), follower: feed.Followers[number], seen: coalescer{}, owed: map[side.RowID]owed{},
 		absent: absentRows{}, mostRoots: firstRoots, interval: BatchInterval(feed.Direction), spacing: newSpacing(feed.Config),
 		cursor: feed.Checkpoints[number].Cursor, read: feed.Start(),
 	}
@@ -174,17 +175,24 @@ func (l *lane) step(ctx context.Context) error {
 		l.queue.putBack(later)
 	}
 	batch = l.withinRoots(batch)
+	by, began := l.alone(), time.Now()
+	by.divisible = batch.bytes > leastBytes && batch.divisible()
 	err := l.replay(ctx, batch, true, func(ctx context.Context, writes []side.Change) ([]side.Rejection, error) {
-		return l.commitAlone(ctx, writes, side.Later(batch.through, l.cursor.Position))
+		return l.commitAlone(ctx, by, writes, side.Later(batch.through, l.cursor.Position))
 	})
-	if errors.Is(err, errCollided) {
+	switch {
+	case errors.Is(err, errCollided):
 		return l.attend(ctx, l.part.call(), batch)
-	}
-	if errors.Is(err, side.ErrTooLarge) && len(batch.changes) > 1 {
-		if head, tail := batch.cut(batch.changes[len(batch.changes)/2-1].Position); len(tail.changes) > 0 {
-			l.queue.putBack(head, tail)
-			return nil
-		}
+	case errors.Is(err, errWithdrawn):
+		l.queue.size.shrink(batch.bytes / 4)
+		l.queue.retry(batch)
+		return nil
+	case errors.Is(err, side.ErrTooLarge) && batch.divisible():
+		l.queue.size.shrink(batch.bytes / 2)
+		l.queue.retry(batch)
+		return nil
+	case err == nil:
+		l.queue.size.committed(batch.bytes, time.Since(began))
 	}
 	l.part.contention.passed()
 	return err
@@ -241,11 +249,10 @@ func (l *lane) replay(ctx context.Context, batch segment, cuttable bool, commit 
 }
 
 // commitAlone fails with errCollided, having changed nothing, where other lanes are, or are likely to be, in the way.
-func (l *lane) commitAlone(ctx context.Context, writes []side.Change, through side.Position) ([]side.Rejection, error) {
+func (l *lane) commitAlone(ctx context.Context, by party, writes []side.Change, through side.Position) ([]side.Rejection, error) {
 	if l.part.contention.holds(writes) {
 		return nil, errCollided
 	}
-	by := l.alone()
 	by.yields = len(l.part.lanes) > 1
 	refused, err := by.commitWithout(ctx, writes, through, func(rows []side.Rejection) error {
 		if len(collisions(rows)) > 0 && by.yields {

@@ -84,7 +84,7 @@ func (l *lane) attend(ctx context.Context, m *meeting, batch segment) error {
 	return l.replay(ctx, batch, false, func(ctx context.Context, writes []side.Change) (refused []side.Rejection, err error) {
 		owed := l.owedRows()
 		if err = errCollided; len(owed) == 0 {
-			refused, err = l.commitAlone(ctx, writes, m.goal)
+			refused, err = l.commitAlone(ctx, l.alone(), writes, m.goal)
 		}
 		switch {
 		case errors.Is(err, errCollided):

@@ -11,17 +11,6 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// BatchBytes is the size at which a batch stops growing, in a feed of so many
-// lanes. A lane and its follower hold about six batches between them, so this
-// bounds the whole feed's memory.
-func BatchBytes(lanes int) int {
-	const perLane, perFeed, fewLanes = 4 << 20, 8 << 20, 16
-	if lanes > fewLanes { // they serve many shards, each of which needs batches worth a transaction
-		return 4 * perFeed / lanes
-	}
-	return min(perLane, perFeed/lanes)
-}
-
 // segment is a lane's changes in a stretch of the stream that ends at through.
 type segment struct {
 	changes []side.Change
@@ -48,10 +37,27 @@ func (s segment) cut(at side.Position) (head, tail segment) {
 	return head, s
 }
 
+// divisible reports whether the segment can be cut between two changes.
+func (s segment) divisible() bool {
+	return len(s.changes) > 1 && s.changes[0].Position != s.changes[len(s.changes)-1].Position
+}
+
+// within cuts a divisible segment after the first of as few equal pieces as have about limit bytes at most.
+func (s segment) within(limit int) (head, tail segment) {
+	share, last := s.bytes/((s.bytes+limit-1)/limit), s.changes[len(s.changes)-1].Position
+	n := 1
+	for bytes := s.changes[0].Weight(); s.changes[n].Position != last && bytes+s.changes[n].Weight() <= share; n++ {
+		bytes += s.changes[n].Weight()
+	}
+	return s.cut(s.changes[n-1].Position)
+}
+
 // queue passes segments from a feed's reader to one lane. The reader waits once
 // it holds two batches.
 type queue struct {
+	// batchBytes is the usual size of a batch.
 	batchBytes    int
+	size          *batchSize
 	pushed, taken chansync.Signal
 
 	mu      sync.Mutex
@@ -59,8 +65,8 @@ type queue struct {
 	bytes   int
 }
 
-func newQueue(batchBytes int) *queue {
-	return &queue{batchBytes: batchBytes, pushed: chansync.NewSignal(), taken: chansync.NewSignal()}
+func newQueue(size *batchSize) *queue {
+	return &queue{batchBytes: size.usual, size: size, pushed: chansync.NewSignal(), taken: chansync.NewSignal()}
 }
 
 // push adds a segment, and then waits until there is room for another.
@@ -97,10 +103,16 @@ func (q *queue) putBack(batches ...segment) {
 	}
 }
 
+// retry puts back a batch that was too large, to go at once in pieces.
+func (q *queue) retry(batch segment) {
+	batch.urgent = true
+	q.putBack(batch)
+}
+
 func (q *queue) full() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.bytes >= 2*q.batchBytes
+	return q.bytes >= 2*max(q.batchBytes, q.size.limit())
 }
 
 func (q *queue) empty() bool {
@@ -123,10 +135,30 @@ func (q *queue) pressing() bool {
 	return len(q.batches) > 1 || len(q.batches) == 1 && (q.batches[0].urgent || q.bytes >= q.batchBytes)
 }
 
-// take returns the first batch, if there is one.
-func (q *queue) take() (segment, bool) { return q.takeThrough(side.EndOf(math.MaxUint64)) }
+// take returns the next batch, if there is one. It joins or cuts those that have queued, to the lane's present size.
+func (q *queue) take() (segment, bool) {
+	end, limit := side.EndOf(math.MaxUint64), q.size.limit()
+	batch, ok := q.takeThrough(end)
+	if limit < q.batchBytes && batch.bytes > limit && batch.divisible() {
+		head, tail := batch.within(limit)
+		tail.urgent = true
+		q.putBack(tail)
+		return head, true
+	}
+	for ok && limit > q.batchBytes && q.startsWithin(limit-batch.bytes) {
+		next, _ := q.takeThrough(end)
+		batch.extend(next)
+	}
+	return batch, ok
+}
 
-// takeThrough is take, but leaves in the queue what comes after a position.
+func (q *queue) startsWithin(bytes int) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.batches) > 0 && q.batches[0].bytes <= bytes
+}
+
+// takeThrough returns the first batch as it has queued, but leaves in the queue what comes after a position.
 func (q *queue) takeThrough(limit side.Position) (segment, bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()

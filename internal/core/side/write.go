@@ -63,6 +63,8 @@ type Batch struct {
 	// Notes are Lane's, and their pages go in the same step. Changes has the rows of their keys, but for the Keys here, which stay noted.
 	// If a page is gone already, Apply fails with ErrCursorMoved.
 	Notes []Notes
+	// Divisible says that the caller can send less. A side that is short of room for the batch then fails with ErrTooLarge, and does not try again.
+	Divisible bool
 }
 
 // Moves lists all that the batch does to cursors.
