@@ -8,8 +8,10 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
+	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
 func TestRowsDeletedFromACopiedTableLeaveNoDocumentsWhileAnotherIsCopied(t *testing.T) {
@@ -51,11 +53,23 @@ func TestRowsThatChangedInAStagedCopyAreReadAgainWithinMaxRate(t *testing.T) {
 	began := time.Now()
 	m.cli.Must("throttle", "--hold", "0")
 	// The cap would let a sixth of them through in this time.
-	var verdict error
-	for ; verdict == nil && time.Since(began) < time.Minute; time.Sleep(100 * time.Millisecond) {
+	for ; time.Since(began) < time.Minute; time.Sleep(100 * time.Millisecond) {
 		if read := m.count("acct", bson.M{"bal": 1}) * int64(each); read > grown/2 {
-			verdict = fmt.Errorf("%d bytes were read again in %v, at a max_rate of %d", read, time.Since(began), rate)
+			t.Fatalf("%d bytes were read again in %v, at a max_rate of %d", read, time.Since(began), rate)
 		}
 	}
-	knownbug.Expect(t, "the rows that changed in a staged copy are read again at any rate", "were read again", verdict)
+	if status := m.cli.Status(); status.Copy.Limit != api.WaitForThrottle || len(m.collectionsLike("staged")) > 0 {
+		t.Fatalf("the copy waits for %q, with %q staged", status.Copy.Limit, m.collectionsLike("staged"))
+	}
+
+	locker := m.pg.Connect(m, pgtest.Admin)
+	m.did(locker.Exec(t.Context(), "BEGIN; LOCK TABLE acct"))
+	m.unthrottle()
+	m.awaitBlocker(`read table "acct" on the source`)
+	if status := m.cli.Status(); status.Copy.Limit != api.WaitForRereads || strings.Contains(strings.Join(status.Blockers, "\n"), "indexes") {
+		t.Fatalf("the copy waits for %q, and the blockers are %q", status.Copy.Limit, status.Blockers)
+	}
+	m.did(locker.Exec(t.Context(), "COMMIT"))
+	m.settle()
+	m.prove()
 }

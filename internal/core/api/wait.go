@@ -9,6 +9,7 @@ const (
 	WaitForSource   Wait = "source"
 	WaitForReplay   Wait = "replay"
 	WaitForTarget   Wait = "target"
+	WaitForRereads  Wait = "rereads"
 	WaitForIndexes  Wait = "indexes"
 )
 
@@ -16,6 +17,6 @@ const (
 func (w Wait) Phrase() string {
 	return map[Wait]string{
 		WaitForThrottle: "the throttle", WaitForSource: "reading the source", WaitForReplay: "replay's lag",
-		WaitForTarget: "writing to the target", WaitForIndexes: "the index builds",
+		WaitForTarget: "writing to the target", WaitForRereads: "reading again the rows that changed", WaitForIndexes: "the index builds",
 	}[w]
 }

@@ -102,6 +102,15 @@ type FeedReport struct {
 	SpoolLag *time.Duration `json:"spool_lag,omitempty"`
 	// Held says that it has spooled more of its stream since the last report, while its lanes wait for the cut.
 	Held bool `json:"held,omitempty"`
+	// Reread is set while its lanes have keys to read again, which changed during a table's load.
+	Reread *RereadReport `json:"reread,omitempty"`
+	Health
+}
+
+// RereadReport is how a feed's reads of those keys fare. They are part of the copy.
+type RereadReport struct {
+	// Limit is what they wait for at this moment.
+	Limit Wait `json:"limit"`
 	Health
 }
 

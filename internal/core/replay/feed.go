@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/bookmark"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/core/throttle"
 )
 
 // Follower checks a lane's work. The lane calls all but Hurry from its own goroutine.
@@ -58,6 +59,8 @@ type Config struct {
 	Counts *Counts
 	// Copying, if set, says whether the standby is taking a copy now. State may be older than the end of one.
 	Copying *atomic.Bool
+	// Rereads, if set, paces the reads of noted keys.
+	Rereads *Rereads
 	// Outlast is set where the feed has several parts.
 	Outlast Outlaster
 }
@@ -87,6 +90,9 @@ func NewFeed(config Config) *Feed {
 	f := &Feed{Config: config, eased: chansync.NewSignal(), spill: newSpill(), mover: bookmark.NewMover(config.Direction.Live.As.Bookmarker)}
 	if f.Orders == nil {
 		f.Orders = NewOrders(config.State)
+	}
+	if f.Rereads == nil {
+		f.Rereads = &Rereads{Pacer: new(throttle.Pacer)}
 	}
 	layout := config.Direction.Standby.Layout()
 	for i, id := range config.Direction.Lanes(config.Feed) {

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -16,7 +17,6 @@ type fetch struct {
 	// taken has the pages, with the keys that are not being read, and requests those that are.
 	taken    []side.Notes
 	requests []side.LookupRequest
-	began    time.Time
 	cancel   context.CancelFunc
 
 	// missed has an entry for each key being read, and grown is the size of their patches. Both belong to the lane's goroutine.
@@ -28,6 +28,7 @@ type fetch struct {
 	// rows has a change for each key, request by request, and bytes their size before any was made needless.
 	rows  [][]side.Change
 	bytes []int
+	began time.Time
 	high  uint64
 	err   error
 }
@@ -89,16 +90,16 @@ func (f *fetch) writes() []side.Change {
 	return writes
 }
 
-// start reads the rows, and then wakes the lane.
+// start reads the rows when the budget allows it, and then wakes the lane.
 func (f *fetch) start(ctx context.Context, l *lane, patience time.Duration) {
-	room, from := noteRoom*noteBatches*l.queue.batchBytes, l.bookmarked(l.cursor.Position)
-	if len(f.missed) > 1 {
+	room, keys, from := noteRoom*l.readingBytes(), len(f.missed), l.bookmarked(l.cursor.Position)
+	if keys > 1 {
 		shared := side.NewRoom(room)
 		for i := range f.requests {
 			f.requests[i].Room = shared
 		}
 	}
-	f.began, f.done = time.Now(), make(chan struct{})
+	f.done = make(chan struct{})
 	ctx, f.cancel = context.WithCancel(ctx)
 	go func() {
 		defer l.queue.pushed.Raise()
@@ -106,7 +107,15 @@ func (f *fetch) start(ctx context.Context, l *lane, patience time.Duration) {
 		if len(f.requests) == 0 {
 			return
 		}
-		if f.err = f.read(ctx, l.feed, from, patience); f.err == nil {
+		f.err = l.feed.Rereads.pace(ctx, keys, func() (int, error) {
+			f.began = time.Now()
+			bytes, err := f.read(ctx, l.feed, from, patience)
+			if errors.Is(err, side.ErrNoRoom) {
+				bytes = room
+			}
+			return bytes, err
+		})
+		if f.err == nil {
 			f.spareStored(ctx, l.feed, room)
 		}
 	}()
@@ -121,12 +130,12 @@ func (f *fetch) ended() bool {
 	}
 }
 
-func (f *fetch) read(ctx context.Context, feed *Feed, from uint64, patience time.Duration) (err error) {
+func (f *fetch) read(ctx context.Context, feed *Feed, from uint64, patience time.Duration) (read int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var entries []side.Entry
 	if entries, f.high, err = feed.readAhead(ctx, f.requests, from); err != nil {
-		return err
+		return 0, err
 	}
 	for _, request := range f.requests {
 		rows, bytes := make([]side.Change, len(request.Keys)), 0
@@ -137,11 +146,11 @@ func (f *fetch) read(ctx context.Context, feed *Feed, from uint64, patience time
 			} else if entry.Row == nil {
 				rows[i].Kind = side.Delete
 			}
-			bytes += rows[i].Weight()
+			bytes, read = bytes+rows[i].Weight(), read+max(len(entry.Row), len(request.Keys[i]))
 		}
 		f.rows, f.bytes, entries = append(f.rows, rows), append(f.bytes, bytes), entries[len(rows):]
 	}
-	return nil
+	return read, nil
 }
 
 // spareStored makes needless the rows that were loaded after their last change, since a read costs a fraction of a write. If it cannot tell, it spares none.

@@ -3,7 +3,9 @@ package replay
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -55,7 +57,10 @@ func (l *lane) reread(ctx context.Context) (more bool, err error) {
 	if l.fetch == nil && l.held.bytes < most {
 		l.fetch = l.fetchNotes(ctx, stager)
 	}
+	rereads := l.feed.Rereads
+	rereads.mark(&rereads.due, l.number, l.fetch != nil || len(l.held.readings) > 0)
 	if r := l.held.take(l.cursor.Position); r != nil {
+		rereads.locked(func() { rereads.moved = true })
 		return true, l.commitNotes(ctx, r.writes, r.taken)
 	}
 	return false, ctx.Err()
@@ -64,7 +69,8 @@ func (l *lane) reread(ctx context.Context) (more bool, err error) {
 // fetchNotes starts to read as many noted keys as one commit should settle, if any are due.
 func (l *lane) fetchNotes(ctx context.Context, stager side.Stager) *fetch {
 	f, free, patience := &fetch{missed: map[heldKey]missed{}}, 1.0, notePatience
-	for _, t := range stager.Landed() {
+	landed := stager.Landed()
+	for _, t := range landed {
 		r := l.rereadingOf(t)
 		// A table whose last read failed is read alone, so that it fails no other's.
 		most, alone := int(free*float64(r.most)), r.patience > notePatience
@@ -74,15 +80,16 @@ func (l *lane) fetchNotes(ctx context.Context, stager side.Stager) *fetch {
 		began := time.Now()
 		notes, err := l.listNotes(ctx, stager, t, most)
 		if err != nil {
-			r.failed(t, began, err)
+			l.failed(t, began, fmt.Errorf("list the changed keys of table %q: %w", t.Name, err))
 		} else if len(notes.Pages) == 0 {
-			r.rest = min(max(2*r.rest, idleInterval), longestNoteRest)
+			r.rest, r.patience = min(max(2*r.rest, idleInterval), longestNoteRest), notePatience
 			r.restsUntil = time.Now().Add(r.rest)
 		} else if r.rest, free, patience = 0, free-float64(f.add(notes, most))/float64(r.most), r.patience; alone {
 			break
 		}
 	}
-	if len(f.taken) == 0 {
+	failing := slices.ContainsFunc(landed, func(t *record.Table) bool { return l.rereadingOf(t).patience > notePatience })
+	if l.feed.Rereads.mark(&l.feed.Rereads.failing, l.number, failing); len(f.taken) == 0 {
 		return nil
 	}
 	f.start(ctx, l, patience)
@@ -106,9 +113,9 @@ func (l *lane) hold(f *fetch) {
 		case errors.Is(f.err, side.ErrNoRoom):
 			r.most = max(min(r.most, len(f.missed))/noteRoom, 1)
 		case f.err != nil:
-			r.failed(request.Table, f.began, f.err)
+			l.failed(request.Table, f.began, fmt.Errorf("read table %q on the source: %w", request.Table.Name, f.err))
 		default:
-			r.most, r.patience = max(min(noteBatches*l.queue.batchBytes*keys/max(f.bytes[i], 1), 2*noteRoom*r.most, mostNotes), 1), notePatience
+			r.most, r.patience = max(min(l.readingBytes()*keys/max(f.bytes[i], 1), 2*noteRoom*r.most, mostNotes), 1), notePatience
 		}
 	}
 	if f.err == nil {
@@ -117,7 +124,14 @@ func (l *lane) hold(f *fetch) {
 	}
 }
 
-func (r *rereading) failed(t *record.Table, began time.Time, err error) {
+// readingBytes is the size that one read should have.
+func (l *lane) readingBytes() int {
+	return l.feed.Rereads.Pacer.PieceBytes(noteBatches * l.queue.batchBytes)
+}
+
+func (l *lane) failed(t *record.Table, began time.Time, err error) {
+	r, rereads := l.rereadingOf(t), l.feed.Rereads
+	rereads.locked(func() { rereads.failure = err })
 	slog.Warn("the keys that changed during a table's copy could not be read, and are tried again", "table", t.Name, "error", err)
 	r.most, r.patience = max(r.most/2, 1), min(2*r.patience, applyTimeout)
 	r.restsUntil = time.Now().Add(max(2*time.Since(began), idleInterval))

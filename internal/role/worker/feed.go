@@ -37,6 +37,7 @@ type feed struct {
 	counts           *replay.Counts
 	hot              *sketch
 	copying          *atomic.Bool
+	rereads          replay.Rereads
 	lag, near, proof replay.Gauge
 	lull             side.Lull
 	outlast          replay.Outlaster
@@ -72,6 +73,7 @@ func (w *worker) obeyFeeds(ctx context.Context, orders []api.FeedOrder) {
 			f = &feed{id: order.Feed, scope: w.scope, state: w.state, counts: &w.counts, hot: &w.hot, copying: &w.copying, checkpoints: order.Lanes, earlierEdge: order.EarlierEdge}
 			w.feeds[order.Feed], f.orders = f, replay.NewOrders(w.state)
 			f.reached, f.outlast = f.slowest(), f.outlaster(ctx, w)
+			f.rereads.Pacer, f.rereads.Spent = &w.pacer, w.spend
 			f.edge.Store(order.Edge)
 			f.start(ctx, w, f.id.Name(f.state.Live), f.run)
 		}
@@ -205,7 +207,7 @@ func (f *feed) prepare() (request side.LogRequest, read func(context.Context, si
 	checker.Convict = f.convict
 	config := replay.Config{
 		Direction: checker.Direction, Feed: f.id, State: f.state, Orders: f.orders, Checkpoints: slices.Clone(f.checkpoints),
-		Accuse: checker.Accuse, Lag: &f.lag, Counts: f.counts, Copying: f.copying, Outlast: f.outlast,
+		Accuse: checker.Accuse, Lag: &f.lag, Counts: f.counts, Copying: f.copying, Rereads: &f.rereads, Outlast: f.outlast,
 	}
 	f.followers = nil
 	for _, checkpoint := range f.checkpoints {
@@ -319,6 +321,7 @@ func (f *feed) report() api.FeedReport {
 	report := api.FeedReport{Feed: f.id, Lanes: slices.Clone(f.checkpoints), Lag: f.lag.Age(), SpoolLag: f.near.Age(), ProofAge: f.proof.Age(), Fault: f.fault.Swap(nil), Held: f.held.Swap(false)}
 	reached, idle := f.reached, report.ProofAge != nil && f.overdue(*report.ProofAge) < troubleTime && !f.failedWithin(failureMemory)
 	f.reached = f.slowest()
+	report.Reread = rereadReport(f.rereads.Look())
 	report.Health = f.health(f.reached != reached || idle || report.Held)
 	return report
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/replay"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/snapshot"
 	"github.com/tidemark/tidemark/internal/core/throttle/yield"
@@ -84,10 +85,29 @@ func (r *pacedReader) pace(_ context.Context, bytes int) error {
 		bytes /= sumsToRows
 	}
 	cost := r.worker.pacer.Cost(bytes, r.effort)
-	r.worker.paced.Add(int64(cost))
-	r.worker.pacedTime.Add(int64(r.took))
+	r.worker.spend(cost, r.took)
 	r.worker.pacer.Settle(r.charged, cost)
 	return nil
+}
+
+// spend counts a read for the next report.
+func (w *worker) spend(cost int, took time.Duration) {
+	w.paced.Add(int64(cost))
+	w.pacedTime.Add(int64(took))
+}
+
+func rereadReport(state replay.RereadState) *api.RereadReport {
+	if !state.Due {
+		return nil
+	}
+	report := &api.RereadReport{Limit: api.WaitForRereads, Health: api.Health{Moved: state.Moved}}
+	if state.Throttled {
+		report.Limit = api.WaitForThrottle
+	}
+	if state.Failure != nil {
+		report.Failure = plan.FailureOf(state.Failure)
+	}
+	return report
 }
 
 // yielding makes the work on a chunk give way on the side that was not scanned.

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
@@ -19,13 +20,16 @@ const (
 	landingGap = time.Second
 	// A count of the notes reads them all, so the next comes countRest times as long afterwards as it took.
 	countRest = 20
+	// While the copy waits for the last notes, the rest is lastCountRest times as long, and at least leastCountRest.
+	lastCountRest, leastCountRest = 4, 40 * time.Millisecond
+
+	awaitingLanding = "a large table is loaded, and it waits for the target to give the collection its name; it goes on by itself if the target is up, with all its members"
 )
 
 // whileLanding runs a copy's loads. Meanwhile it lands each staged table that is loaded, or has too many notes, so that its keys are read again beside the others' loads.
 func (r *Runner) whileLanding(ctx context.Context, now schedule.Situation, job plan.Job, load func(context.Context) error) error {
-	stager := now.Direction.Standby.As.Arranger
-	staged := slices.DeleteFunc(slices.Clone(r.term.TablesOf(now, job)), func(t *record.Table) bool { return now.Sides.Placement.Staged[t.Name] == 0 })
-	if stager == nil || len(staged) == 0 {
+	stager, staged := now.Direction.Standby.As.Arranger, stagedAmong(now, r.term.TablesOf(now, job))
+	if len(staged) == 0 {
 		return load(ctx)
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -56,4 +60,31 @@ func (r *Runner) whileLanding(ctx context.Context, now schedule.Situation, job p
 		return halt
 	})
 	return group.Wait()
+}
+
+// awaitRereads lands some tables that are loaded, and waits until the lanes have read their noted keys again.
+// The throttle decides how long that takes, and the workers tell how it goes.
+func (r *Runner) awaitRereads(ctx context.Context, now schedule.Situation, tables []*record.Table, steps *duty.Steps) error {
+	stager, staged := now.Direction.Standby.As.Arranger, stagedAmong(now, tables)
+	if len(staged) == 0 {
+		return nil
+	}
+	steps.BeginLong(awaitingLanding, r.gateTime())
+	err := stager.Land(ctx, staged)
+	for steps.Delegate(); err == nil && len(staged) > 0; {
+		var due int64
+		began := time.Now()
+		if due, err = stager.NotesDue(ctx, staged[0]); due == 0 {
+			staged = staged[1:]
+		} else if err == nil {
+			err = retry.Sleep(ctx, max(leastCountRest, lastCountRest*time.Since(began)))
+		}
+	}
+	return plan.Blame(err, false, 0)
+}
+
+func stagedAmong(now schedule.Situation, tables []*record.Table) []*record.Table {
+	return slices.DeleteFunc(slices.Clone(tables), func(t *record.Table) bool {
+		return now.Direction.Standby.As.Arranger == nil || now.Sides.Placement.Staged[t.Name] == 0
+	})
 }

@@ -50,6 +50,11 @@ func (b *Board) copyLimit() api.Wait {
 			return b.copyWaits.most()
 		}
 	}
+	for _, w := range b.present() {
+		if w.reread != "" {
+			return w.reread
+		}
+	}
 	for _, job := range b.State.Jobs {
 		if job.Kind == plan.Copy && b.progress.Planned[job.ID] {
 			return api.WaitForIndexes

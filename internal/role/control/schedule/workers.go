@@ -39,6 +39,8 @@ type worker struct {
 	ready bool
 	// reserved says that it is kept for feeds.
 	reserved bool
+	// reread is what its lanes' reads of noted keys wait for, if they have any to make.
+	reread api.Wait
 
 	// The worker has failed to reach the sides unreached times since unreachedAt.
 	// It is benched once that count is benchAt, if that is set.
@@ -60,6 +62,12 @@ func (b *Board) greet(report api.Report) *worker {
 	}
 	w.instance, w.slots, w.heard, w.lost = report.Instance, report.Slots, time.Now(), false
 	w.reportedTasks, w.ready, w.revision = len(report.Tasks), !report.Opening, report.StateRevision
+	w.reread = ""
+	for _, f := range report.Feeds {
+		if f.Reread != nil {
+			w.reread = f.Reread.Limit
+		}
+	}
 	return w
 }
 
@@ -126,7 +134,7 @@ func (b *Board) Workers() (nodes []api.Node, slots int) {
 
 // Demand is what the tasks ask of the budget.
 type Demand struct {
-	// Busy says that tasks are running. Workers share the budget, or would.
+	// Busy says that tasks are running, or that noted keys are being read. Workers share the budget, or would.
 	Busy    bool
 	Workers int
 	// Nodes store the live side's rows. A side that does not name its nodes counts as one.
@@ -150,7 +158,9 @@ func (b *Board) Demand() Demand {
 	for _, w := range b.workers {
 		if !w.lost {
 			d.Present++
-			d.Workers += min(len(w.tasks), 1)
+			if len(w.tasks) > 0 || w.reread != "" {
+				d.Workers++
+			}
 		}
 	}
 	if d.Busy = d.Workers > 0 && b.State.Working(); !d.Busy {

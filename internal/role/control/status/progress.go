@@ -36,6 +36,7 @@ func (r *Reporter) HearProgress(report api.Report, orders api.Orders) {
 		if slices.ContainsFunc(orders.Feeds, func(order api.FeedOrder) bool { return order.Feed == f.Feed }) {
 			work := duty.Work{ID: f.Feed, Name: f.Feed.Name(state.Live), Waiting: feedWaiting}
 			r.term.Progress.Hear(work, f.Moved, f.Failure)
+			r.hearReread(f)
 		}
 	}
 	for _, t := range report.Tasks {
@@ -48,6 +49,16 @@ func (r *Reporter) HearProgress(report api.Report, orders api.Orders) {
 		_, needed := state.Job(task.Job)
 		r.term.Progress.Hear(duty.Work{ID: t.ID, Name: task.Name(), Table: task.Table, Waiting: taskWaiting, Optional: !needed}, t.Moved, t.Failure)
 	}
+}
+
+func (r *Reporter) hearReread(f api.FeedReport) {
+	type reread struct{ plan.Feed }
+	if f.Reread == nil {
+		r.term.Progress.End(reread{f.Feed})
+		return
+	}
+	work := duty.Work{ID: reread{f.Feed}, Name: "the second reading of the rows that changed during the copy", Waiting: taskWaiting}
+	r.term.Progress.Hear(work, f.Reread.Moved, f.Reread.Failure)
 }
 
 // stalls describes the work that has stalled: that which holds a switch up, and the rest.
