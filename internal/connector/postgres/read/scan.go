@@ -32,6 +32,18 @@ const (
 
 var errSurplus = errors.New("the result is far larger than its chunk")
 
+func onStandby(conn *pgxpool.Conn) bool {
+	return conn.Conn().PgConn().ParameterStatus("in_hot_standby") == "on"
+}
+
+// statementBytes is how many of so many bytes one statement should read.
+func statementBytes(conn *pgxpool.Conn, bytes int) int {
+	if onStandby(conn) {
+		return min(bytes, standbyStatementBytes)
+	}
+	return bytes
+}
+
 type scanKind struct {
 	table    string
 	keysOnly bool
@@ -125,10 +137,7 @@ func (c *chunker) fill(ctx context.Context, conn *pgxpool.Conn) error {
 	for !c.chunk.Last && (c.keptBytes == 0 || c.keptBytes < c.request.MaxBytes*3/4) {
 		limit := probeRows
 		if c.rowBytes > 0 {
-			bytes := (c.request.MaxBytes - c.keptBytes) * 15 / 16
-			if conn.Conn().PgConn().ParameterStatus("in_hot_standby") == "on" {
-				bytes = min(bytes, standbyStatementBytes)
-			}
+			bytes := statementBytes(conn, (c.request.MaxBytes-c.keptBytes)*15/16)
 			limit = yield.Rows(ctx, c.rowBytes, max(1, bytes/c.rowBytes))
 		}
 		if yield.Asked(ctx) {
