@@ -100,6 +100,7 @@ func (w *worker) work(claim *task) func(context.Context) error {
 	default:
 		divide = sweeper.Divider(verify.Sweeper.StandbyKeys)
 	}
+	request.Digests = t.Side == w.state.Live && (t.Kind == plan.SweepRange || t.Kind == plan.SweepRows)
 	if t.Kind == plan.SweepKeys {
 		request.KeysOnly, request.MaxBytes = true, keyChunkBytes
 	}
