@@ -65,7 +65,7 @@ func (r *rig) startPostgres(ctx context.Context) error {
 		return nil
 	}
 	settings := append(slices.Clip(postgresSettings), fmt.Sprintf("shared_buffers = %dMB", cmp.Or(r.cacheMiB, 4096)))
-	server, err := pgtest.Launch(ctx, pgtest.Options{Settings: settings})
+	server, err := pgtest.Launch(ctx, pgtest.Options{Settings: settings, Apart: r.standby})
 	if err != nil {
 		return err
 	}
