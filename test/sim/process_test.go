@@ -56,7 +56,7 @@ func (w *world) launch(name string) {
 	open := func(ctx context.Context, config side.Config) (side.Side, error) {
 		s, err := w.stores[side.Role(config.URL)].Opener(p.life)(ctx, config)
 		if err == nil && s.As.Loader != nil {
-			s.As.Claimer = w.claimer
+			s.As.Claimer, s.As.Arranger = w.claimer, w.arranger
 		}
 		return s, err
 	}

@@ -55,6 +55,8 @@ type world struct {
 type settings struct {
 	// claimer, if set, keeps the target's claims, and the file asks for them.
 	claimer side.Claimer
+	// arranger, if set, places the target's tables.
+	arranger side.Arranger
 
 	options map[side.Role]memside.Options
 	workers int

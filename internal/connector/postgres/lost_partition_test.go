@@ -39,6 +39,6 @@ func TestUpgradeKeepsTheRevisionOfATableThatLostAPartition(t *testing.T) {
 	f.admin("INSERT INTO pay VALUES (7);" + detach)
 	planned := f.revision("pay")
 	f.side = f.open()
-	f.want("SELECT obj_description('_tidemark'::regnamespace)", "Tidemark state, format 9")
+	f.want("SELECT obj_description('_tidemark'::regnamespace)", "Tidemark state, format 10")
 	f.wantVisitsSeen(planned)
 }

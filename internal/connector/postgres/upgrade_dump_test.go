@@ -36,7 +36,7 @@ func TestAGatewayServesWhileADumpHoldsUpTheUpgrade(t *testing.T) {
 	dump.do("COMMIT")
 	f.config.ServeOnly = false
 	f.open()
-	f.want("SELECT obj_description('_tidemark'::regnamespace)", "Tidemark state, format 9")
+	f.want("SELECT obj_description('_tidemark'::regnamespace)", "Tidemark state, format 10")
 	f.ok(f.execute(f.op(record.Put, "till", 2, 7)).Err)
 	f.want("SELECT sum(cash) FROM till", "12")
 }

@@ -62,7 +62,7 @@ func upgradeInPlace(t *testing.T, format string) {
 	}
 	f.ok(processes.Wait())
 	f.side = f.open()
-	f.want("SELECT obj_description('_tidemark'::regnamespace)", "Tidemark state, format 9")
+	f.want("SELECT obj_description('_tidemark'::regnamespace)", "Tidemark state, format 10")
 	f.require(len(f.changes(f.start)) == 1 && f.revision("child") == revision, "the log or the revision did not survive")
 	f.session(pgtest.App).refused(denied, "SELECT FROM parent")
 	f.ok(f.side.Reshape(f.ctx))

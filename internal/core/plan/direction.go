@@ -78,7 +78,15 @@ func (d Direction) LanesOn(stream, shard int) []side.Lane {
 	return d.Lanes(Feed{Stream: stream, Slice: side.Slice{Part: shard, Of: d.Standby.Layout().Shards}})
 }
 
-// LaneOf returns a key's lane.
+// Quiet is that of the placement.
+func (d Direction) Quiet() map[string]int {
+	if d.plan == nil {
+		return nil
+	}
+	return d.plan.Placement.Quiet
+}
+
+// LaneOf returns the lane that a key is placed in. Another of the same feed may have it now: see side.Wide.
 func (d Direction) LaneOf(t *record.Table, key record.Key) side.Lane {
 	return side.Lane{Stream: record.PartOf(t.Slot(key), d.Live.Layout().Shards), Index: d.Standby.LaneOf(t, key)}
 }

@@ -24,6 +24,8 @@ type party struct {
 	divisible bool
 	// notes are those that the batch settles.
 	notes []side.Notes
+	// widens is what the batch adds to its cursors' Wide.
+	widens side.Wide
 }
 
 func (l *lane) alone() party { return party{lanes: []*lane{l}} }
@@ -70,7 +72,7 @@ func (by party) commit(ctx context.Context, writes []side.Change, through side.P
 	first, moves := lanes[0], make([]side.Move, len(lanes))
 	generation := first.feed.Orders.generation()
 	for i, l := range lanes {
-		moves[i] = side.Move{Lane: l.id, From: l.cursor, To: side.Cursor{Generation: generation, Position: through, Batches: l.cursor.Batches + 1}}
+		moves[i] = side.Move{Lane: l.id, From: l.cursor, To: side.Cursor{Generation: generation, Position: through, Batches: l.cursor.Batches + 1, Wide: l.cursor.Wide + by.widens}}
 		moves[i].To.Seen = max(l.cursor.Seen, l.ahead, l.feed.seen.Load())
 		if l.feed.Direction.Live.As.Bookmarker != nil {
 			moves[i].To.Batches |= side.Bookmarked

@@ -97,7 +97,7 @@ func NewFeed(config Config) *Feed {
 	layout := config.Direction.Standby.Layout()
 	for i, id := range config.Direction.Lanes(config.Feed) {
 		if i == 0 || layout.PartOf(id.Index) != layout.PartOf(id.Index-1) {
-			f.parts = append(f.parts, &part{repairing: chansync.NewLock(), added: chansync.NewSignal()})
+			f.parts = append(f.parts, &part{repairing: chansync.NewLock(), added: chansync.NewSignal(), wide: config.Checkpoints[i].Cursor.Wide})
 		}
 		l := newLane(f, f.parts[len(f.parts)-1], i, id)
 		f.lanes, l.part.lanes, f.cursors = append(f.lanes, l), append(l.part.lanes, l), append(f.cursors, l.cursor)
@@ -116,6 +116,7 @@ func (f *Feed) Run(ctx context.Context, log side.Log) error {
 	for i := 0; i < len(f.parts) && len(f.parts) > 1; i++ {
 		group.Go(func() error { return f.pump(ctx, f.parts[i]) })
 	}
+	group.Go(func() error { return f.watchLoads(ctx) })
 	for _, l := range f.lanes {
 		group.Go(func() error { return plan.Blame(l.run(ctx), false, l.shard) })
 	}
@@ -158,7 +159,7 @@ func (f *Feed) deal(ctx context.Context, batch side.LogBatch) error {
 		}
 		index := 0
 		if len(segments) > 1 {
-			index = f.Direction.Standby.LaneOf(change.Table, change.Key) - f.lanes[0].id.Index
+			index = f.LaneOf(change.Table, change.Key)
 		}
 		if index < 0 || index >= len(segments) {
 			return fmt.Errorf("stream %d gave a key of table %q that is outside the slice", f.Feed.Stream, change.Table.Name)

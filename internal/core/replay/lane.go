@@ -40,6 +40,7 @@ type lane struct {
 	absent   absentRows
 	interval time.Duration
 	spacing  *spacing
+	load     load
 	// passing has the changes of the batch that is being committed, as the log gave them.
 	passing []side.Change
 	// mostRoots is how many the next batch may mark, and ahead the latest commit that a read of their embedded rows may have seen.
@@ -157,6 +158,8 @@ func (l *lane) stored(ctx context.Context) (side.Cursor, error) {
 		return stored, fmt.Errorf("%w: it no longer has the position of replay's lane %d", side.ErrLostData, l.id.Index)
 	case stored.Behind(l.cursor):
 		return stored, fmt.Errorf("%w: replay's lane %d went back from position %s to %s", side.ErrLostData, l.id.Index, l.cursor.Position, stored.Position)
+	case stored.Wide != l.part.wide:
+		return stored, l.feed.found(l.part, stored.Wide)
 	}
 	return stored, nil
 }
@@ -241,6 +244,7 @@ func (l *lane) replay(ctx context.Context, batch segment, cuttable bool, commit 
 	l.held.pass(batch.changes)
 	l.fetch.pass(batch.changes)
 	l.spacing.note(writes)
+	l.load.note(writes)
 	l.feed.Counts.Changes.Add(int64(len(batch.changes)))
 	l.feed.Counts.Writes.Add(int64(len(writes)))
 	l.read = side.Later(l.read, batch.through)

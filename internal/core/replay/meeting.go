@@ -25,7 +25,7 @@ const (
 // perhaps only because the two lanes are at different positions.
 var errCollided = errors.New("a row collides with another")
 
-// meeting brings all of a part's lanes to one position, after a collision.
+// meeting brings all of a part's lanes to one position, after a collision, or to widen a table.
 //
 // No log tells which value a change gave up, so lanes run freely and leave it to
 // the standby to notice. Then they agree on a goal, the furthest that any has come,
@@ -126,6 +126,9 @@ func (m *meeting) finish(ctx context.Context, f *Feed, own ...share) error {
 	}
 	if m.shares != nil && m.err == nil {
 		m.err = m.commit(ctx, f)
+	}
+	if m.err == nil {
+		m.err = m.part.widen(ctx, m.goal)
 	}
 	m.part.contention.met(len(m.part.lanes))
 	m.part.meeting.Store(nil)

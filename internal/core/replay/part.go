@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tidemark/tidemark/internal/base/chansync"
+	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 // part is the lanes that land on one part of the standby, as side.Layout.PartOf has it. They stay
@@ -18,6 +19,9 @@ type part struct {
 	// meeting is the one that has been called, if any.
 	meeting    atomic.Pointer[meeting]
 	contention contention
+	// wide is what the feed deals the part's keys by, and busy what the next meeting is to add to it.
+	wide side.Wide
+	busy atomic.Pointer[[]string]
 	// repairing is held by the lane whose turn it is to commit repairs that were kept waiting.
 	repairing chansync.Lock
 

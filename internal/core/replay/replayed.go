@@ -49,7 +49,7 @@ func (f *Feed) positionsOf(ctx context.Context, request side.LookupRequest) ([]s
 	cursors, err := f.Direction.Standby.Cursors(ctx, 0) // only a target's log asks, and a source has one shard
 	positions := make([]side.Position, len(request.Keys))
 	for i, key := range request.Keys {
-		positions[i] = cursors[f.Direction.LaneOf(request.Table, key)].Position
+		positions[i] = cursors.Of(f.Direction.Standby, f.Direction.LaneOf(request.Table, key).Stream, request.Table, key).Position
 	}
 	return positions, err
 }

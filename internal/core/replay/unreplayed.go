@@ -33,6 +33,6 @@ func count(ctx context.Context, d plan.Direction, stream int, changes []side.Cha
 		return err
 	}
 	return d.Standby.As.Noter.Count(ctx, slices.DeleteFunc(slices.Clone(changes), func(c side.Change) bool {
-		return !cursors[side.Lane{Stream: stream, Index: d.Standby.LaneOf(c.Table, c.Key)}].Position.Before(c.Position)
+		return !cursors.Of(d.Standby, stream, c.Table, c.Key).Position.Before(c.Position)
 	}))
 }

@@ -2,13 +2,12 @@ package side
 
 import (
 	"context"
-	"maps"
 
 	"github.com/tidemark/tidemark/internal/core/record"
 )
 
-// Placement is how a migration's rows are dealt to lanes. It is decided at the start, and changes only
-// for a table that is copied again, because each cursor stands for the keys of its lane.
+// Placement is how a migration's rows are dealt to lanes. It is decided at the start, and never changes,
+// because each cursor stands for the keys of its lane. A cursor lists the exceptions itself: see Wide.
 // The zero Placement is that of migrations that began before there was a choice.
 type Placement struct {
 	// ByKey says that a table whose rows can collide is dealt out by key like any
@@ -26,7 +25,7 @@ type Placement struct {
 	HomeLanes int `json:"home_lanes,omitempty"`
 	// Moved has the shard, from 0, of each whole table that does not stay at home.
 	Moved map[string]int `json:"moved,omitempty"`
-	// Quiet has the tables that keep to one lane on each shard of either side. Each has its turn, by which they are dealt to the lanes.
+	// Quiet has the tables that keep to one lane on each shard of either side, until they turn busy. Each has its turn, by which they are dealt to the lanes.
 	Quiet map[string]int `json:"quiet,omitempty"`
 	// Small has the shard of each sharded table that begins as one chunk. Its lane stays there if MongoDB later splits it.
 	Small map[string]int `json:"small,omitempty"`
@@ -38,15 +37,6 @@ type Placement struct {
 
 // NewPlacement returns that of a migration that begins now, before any shards have lanes of their own.
 func NewPlacement() Placement { return Placement{ByKey: true, Ordered: true, AsNamed: true} }
-
-// Widened returns the placement under which these tables have every lane of their shards.
-func (p Placement) Widened(tables []string) Placement {
-	p.Quiet = maps.Clone(p.Quiet)
-	for _, name := range tables {
-		delete(p.Quiet, name)
-	}
-	return p
-}
 
 // OneLane reports whether a table must keep to one lane, given whether its rows could collide when it was placed.
 // The versions that a row passes through are free of collisions only in the log's own order.

@@ -22,6 +22,8 @@ type Cursor struct {
 	Batches uint64 `json:"batches"`
 	// Seen, if not 0, is a commit that may be past Position. The embedded rows that the lane has written depend on the live side as it was up to then.
 	Seen uint64 `json:"seen,omitempty"`
+	// Wide is the same for all the lanes of a part. Only a side that has several in one part, and a Placement with Quiet, need store it.
+	Wide Wide `json:"wide,omitempty"`
 }
 
 // Behind reports whether c is an earlier value of a lane's cursor than d.
@@ -56,7 +58,7 @@ type Batch struct {
 	Passed []Change
 	// With has further lanes of the same shard that move in the same atomic step,
 	// in the order of their indexes, which are above Lane's. Changes has theirs too.
-	// Only lanes whose rows have collided are joined so.
+	// Only lanes whose rows have collided are joined so, and those that widen a table.
 	With []Move
 	// Together says that every other lane of the stream in the same part is at To's position.
 	Together bool
@@ -78,7 +80,7 @@ type Move struct {
 
 // Receiver takes replay.
 type Receiver interface {
-	// LaneOf returns the index of a key's lane. It does no I/O. Rows that can
+	// LaneOf returns the index of a key's lane, unless a Cursor's Wide moves it. It does no I/O. Rows that can
 	// collide must be in one part, and share a lane where Placement.OneLane says so.
 	LaneOf(t *record.Table, key record.Key) int
 
@@ -96,7 +98,7 @@ type Receiver interface {
 	// in a *RejectedError; values that only change hands within the batch do
 	// not collide. All this holds for the lanes in With too. It also changes
 	// nothing if it fails with ErrTooLarge, or with ErrBlocked, which says that
-	// other lanes' batches are in the way.
+	// other lanes' batches are in the way, or the notes of a table that it would widen.
 	//
 	// While a table's gate is GateOpen, a Delete leaves a marker, and a partial
 	// Put of a key that has neither row nor marker leaves a stub for Load to

@@ -109,7 +109,7 @@ func (d *drain) due(ctx context.Context, changes []side.Change) (due []side.Chan
 			skipped = append(skipped, c)
 		case c.Key == nil:
 			return nil, plan.TableFault(&c, true, d.stream)
-		case d.cursors[d.lane(d.Source.LaneOf(c.Table, c.Key))].Position.Before(c.Position):
+		case d.cursors.Of(d.Source, d.stream, c.Table, c.Key).Position.Before(c.Position):
 			due = append(due, c)
 		}
 	}
@@ -175,7 +175,8 @@ func (d *drain) apply(ctx context.Context, writes, passed []side.Change, through
 		moves := make([]side.Move, d.Source.Layout().Lanes)
 		for i := range moves {
 			from := d.cursors[d.lane(i)]
-			moves[i] = side.Move{Lane: d.lane(i), From: from, To: side.Cursor{Generation: from.Generation, Position: side.Later(from.Position, through), Batches: from.Batches + 1}}
+			moves[i] = side.Move{Lane: d.lane(i), From: from, To: from}
+			moves[i].To.Position, moves[i].To.Batches = side.Later(from.Position, through), from.Batches+1
 		}
 		err := d.Source.Apply(ctx, side.Batch{Lane: moves[0].Lane, From: moves[0].From, To: moves[0].To, With: moves[1:], Changes: writes, Passed: passed, Together: true})
 		for i := 0; i < len(moves) && err == nil; i++ {

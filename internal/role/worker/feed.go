@@ -244,6 +244,7 @@ func (f *feed) gather() {
 			f.checkpoints[i] = plan.Checkpoint{Cursor: cursor, Proven: side.Earlier(f.followers[i].Proven(), cursor.Position)}
 		}
 	}
+	replay.ShareProof(f.scope.checker.Direction, f.id, f.checkpoints)
 }
 
 func (f *feed) hasten(haste plan.Haste) {
@@ -346,21 +347,37 @@ func (f *feed) behind(r api.FeedReport) bool {
 	return f.overdue(*r.ProofAge) > troubleTime || !f.id.Watch && r.Lag != nil && *r.Lag > troubleTime
 }
 
-// ask passes a question to its lane's follower, if this worker has it.
+// ask passes each suspect to its lane's follower, if this worker has the question's feed. The leader does not know which tables have been widened.
 func (w *worker) ask(question api.Question) {
 	f := w.feeds[w.scope.checker.Direction.FeedOf(question.Lane)]
 	if f == nil {
 		return
 	}
 	ask := func() {
-		lane := question.Lane.Index % len(f.followers)
-		f.lanes.Asked(lane)
-		f.followers[lane].Try(question.Suspects, f.scope.sides.Table, func(verdicts []plan.Verdict) {
-			w.mu.Lock()
-			defer w.mu.Unlock()
-			w.answers = append(w.answers, api.Answer{ID: question.ID, Verdicts: verdicts})
-			w.news.Raise()
-		})
+		byLane := map[int][]plan.Suspect{}
+		for _, s := range question.Suspects {
+			t := f.scope.sides.Table(s.Table)
+			if t == nil {
+				return
+			}
+			lane := f.lanes.LaneOf(t, s.Key)
+			byLane[lane] = append(byLane[lane], s)
+		}
+		answer := api.Answer{ID: question.ID}
+		for lane, suspects := range byLane {
+			if lane < 0 || lane >= len(f.followers) { // the leader has another plan
+				return
+			}
+			f.lanes.Asked(lane)
+			f.followers[lane].Try(suspects, f.scope.sides.Table, func(verdicts []plan.Verdict) {
+				w.mu.Lock()
+				defer w.mu.Unlock()
+				if answer.Verdicts = append(answer.Verdicts, verdicts...); len(answer.Verdicts) == len(question.Suspects) {
+					w.answers = append(w.answers, answer)
+					w.news.Raise()
+				}
+			})
+		}
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -58,6 +58,9 @@ func (r *routine) start(ctx context.Context, w *worker, what string, run func(co
 
 // fail puts a failure in the next report.
 func (r *routine) fail(ctx context.Context, w *worker, what string, err error) {
+	if errors.Is(err, replay.ErrWidened) {
+		return
+	}
 	again := r.failedWithin(failureMemory)
 	if r.failedAt.Store(new(time.Now())); again {
 		r.failed.Store(true)

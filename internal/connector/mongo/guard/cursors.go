@@ -16,15 +16,16 @@ import (
 
 // cursor is a stored side.Cursor.
 type cursor struct {
-	Generation int64 `bson:"generation"`
-	Commit     int64 `bson:"commit"`
-	Index      int64 `bson:"index"`
-	Batches    int64 `bson:"batches"`
-	Seen       int64 `bson:"seen,omitempty"`
+	Generation int64     `bson:"generation"`
+	Commit     int64     `bson:"commit"`
+	Index      int64     `bson:"index"`
+	Batches    int64     `bson:"batches"`
+	Seen       int64     `bson:"seen,omitempty"`
+	Wide       side.Wide `bson:"wide,omitempty"`
 }
 
 func stored(c side.Cursor) cursor {
-	return cursor{int64(c.Generation), int64(c.Position.Commit), int64(c.Position.Index), int64(c.Batches), int64(c.Seen)}
+	return cursor{int64(c.Generation), int64(c.Position.Commit), int64(c.Position.Index), int64(c.Batches), int64(c.Seen), c.Wide}
 }
 
 func (s *Set) lanePrefix() string { return s.migration + "/guard/lane/" }
@@ -95,7 +96,7 @@ func (s *Set) readCursors(ctx context.Context, c *mongo.Collection, where bson.D
 	}](ctx, found, err)
 	for _, l := range lanes {
 		position := side.Position{Commit: uint64(l.Cursor.Commit), Index: uint32(l.Cursor.Index)}
-		into[l.Lane] = side.Cursor{Generation: uint64(l.Cursor.Generation), Position: position, Batches: uint64(l.Cursor.Batches), Seen: uint64(l.Cursor.Seen)}
+		into[l.Lane] = side.Cursor{Generation: uint64(l.Cursor.Generation), Position: position, Batches: uint64(l.Cursor.Batches), Seen: uint64(l.Cursor.Seen), Wide: l.Cursor.Wide}
 	}
 	return err
 }

@@ -58,11 +58,11 @@ func (s *Receiver) sparingLostRows(ctx context.Context, v *store.View, lane side
 }
 
 // revokeDeletions takes the keys that have a row again out of Gone.
-func (s *Receiver) revokeDeletions(ctx context.Context, v *store.View, changes []side.Change) error {
+func (s *Receiver) revokeDeletions(ctx context.Context, v *store.View, wide side.Wide, changes []side.Change) error {
 	back := map[side.Lane][][]byte{}
 	for _, c := range changes {
 		if g := v.StagingOf(c.Table.Name); g.Indexed && c.Kind == side.Put && !c.Existed {
-			lane := side.Lane{Index: s.LaneOf(c.Table, c.Key)}
+			lane := s.laneUnder(wide, c)
 			back[lane] = append(back[lane], entryOf(s.pagesOf(g, lane), c.Key))
 		}
 	}

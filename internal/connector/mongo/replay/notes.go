@@ -141,6 +141,8 @@ func (s *Receiver) appendPages(pages []page, prefix string, lane side.Lane, batc
 func (s *Receiver) keepNotes(ctx context.Context, v *store.View, batch side.Batch, changes []side.Change) (rest []side.Change, noted []note, err error) {
 	if len(s.Config.Placement.Staged) == 0 {
 		return changes, nil, nil
+	} else if err := s.refuseToStrandNotes(ctx, batch); err != nil {
+		return nil, nil, err
 	}
 	s.notebook.see(v.Staged)
 	pages := map[side.Lane][]page{}
@@ -160,7 +162,7 @@ func (s *Receiver) keepNotes(ctx context.Context, v *store.View, batch side.Batc
 		} else if int(result.DeletedCount) < len(taken) {
 			return nil, nil, side.ErrCursorMoved
 		}
-	} else if err := s.revokeDeletions(ctx, v, changes); err != nil {
+	} else if err := s.revokeDeletions(ctx, v, batch.To.Wide, changes); err != nil {
 		return nil, nil, err
 	}
 	rest, noted = s.divert(v, batch, changes, pages)
@@ -174,7 +176,7 @@ func (s *Receiver) keepNotes(ctx context.Context, v *store.View, batch side.Batc
 	if len(batch.Notes) > 0 { // Its partial changes are those that were passed over.
 		return rest, noted, nil
 	}
-	rest, err = s.withoutStalePatches(ctx, v, rest)
+	rest, err = s.withoutStalePatches(ctx, v, batch.To.Wide, rest)
 	return rest, noted, err
 }
 
@@ -205,7 +207,7 @@ func (s *Receiver) divert(v *store.View, batch side.Batch, changes []side.Change
 			if deleted[n] = c.Kind == side.Delete; deleted[n] || !recent.has(n) {
 				to := shelf{g.Table, batch.Lane}
 				if len(batch.With) > 0 {
-					to.lane.Index = s.LaneOf(c.Table, c.Key)
+					to.lane.Index = s.laneUnder(batch.To.Wide, c).Index
 				}
 				noted, keys[to] = append(noted, n), append(keys[to], c.Key)
 			}

@@ -26,14 +26,14 @@ func entryOf(prefix string, key record.Key) []byte {
 }
 
 // withoutStalePatches leaves out the partial changes of keys that have a note. The batch that settles the note brings them.
-func (s *Receiver) withoutStalePatches(ctx context.Context, v *store.View, changes []side.Change) ([]side.Change, error) {
+func (s *Receiver) withoutStalePatches(ctx context.Context, v *store.View, wide side.Wide, changes []side.Change) ([]side.Change, error) {
 	if len(v.Staged) == 0 {
 		return changes, nil
 	}
 	patches := map[side.Lane]map[string][]int{}
 	for i, c := range changes {
 		if g := v.StagingOf(c.Table.Name); g.Indexed && isPartial(c) {
-			lane := side.Lane{Index: s.LaneOf(c.Table, c.Key)}
+			lane := s.laneUnder(wide, c)
 			if patches[lane] == nil {
 				patches[lane] = map[string][]int{}
 			}
@@ -73,7 +73,10 @@ func (s *Receiver) completable(ctx context.Context, v *store.View, t *record.Tab
 			stubs = append(stubs, side.Change{Kind: side.Put, Table: t, Key: record.Key(key), Row: h.Stub})
 		}
 	}
-	stubs, err := s.withoutStalePatches(ctx, v, stubs)
+	stubs, err := s.withoutStalePatches(ctx, v, "", stubs)
+	if err == nil { // a load does not know whether the table has been widened
+		stubs, err = s.withoutStalePatches(ctx, v, side.Wide("").With(t.Name), stubs)
+	}
 	keys := map[string]bool{}
 	for _, c := range stubs {
 		keys[string(c.Key)] = true

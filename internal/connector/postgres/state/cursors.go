@@ -13,30 +13,32 @@ import (
 
 // storedCursor is a row of _tidemark.cursors. Unsigned numbers keep their bits.
 type storedCursor struct {
-	Stream     int   `json:"stream"`
-	Lane       int   `json:"lane"`
-	Generation int64 `json:"generation"`
-	Commit     int64 `json:"commit_number"`
-	Index      int64 `json:"index_number"`
-	Batches    int64 `json:"batches"`
+	Stream     int    `json:"stream"`
+	Lane       int    `json:"lane"`
+	Generation int64  `json:"generation"`
+	Commit     int64  `json:"commit_number"`
+	Index      int64  `json:"index_number"`
+	Batches    int64  `json:"batches"`
+	Wide       string `json:"wide"` // as an array's text on its way in, and as a side.Wide on its way out
 }
 
 func store(lane side.Lane, c side.Cursor) storedCursor {
-	return storedCursor{lane.Stream, lane.Index, int64(c.Generation), int64(c.Position.Commit), int64(c.Position.Index), int64(c.Batches)}
+	return storedCursor{lane.Stream, lane.Index, int64(c.Generation), int64(c.Position.Commit), int64(c.Position.Index), int64(c.Batches), "{" + strings.TrimPrefix(string(c.Wide), ",") + "}"}
 }
 
-func (c storedCursor) array() string {
-	return fmt.Sprintf("{%d,%d,%d,%d}", c.Generation, c.Commit, c.Index, c.Batches)
+func arrayOf(c side.Cursor) string {
+	return fmt.Sprintf("{%d,%d,%d,%d%s}", int64(c.Generation), int64(c.Position.Commit), c.Position.Index, int64(c.Batches), c.Wide)
 }
 
 // Cursors returns every stored cursor.
 func (s State) Cursors(ctx context.Context) (side.Cursors, error) {
-	rows, _ := s.Pool.Query(ctx, "SELECT * FROM _tidemark.list_cursors($1)", s.Migration)
+	rows, _ := s.Pool.Query(ctx, `
+		SELECT stream, lane, generation, commit_number, index_number, batches, rtrim(',' || array_to_string(wide, ','), ',') FROM _tidemark.list_cursors($1)`, s.Migration)
 	stored, err := pgx.CollectRows(rows, pgx.RowToStructByPos[storedCursor])
 	cursors := side.Cursors{}
 	for _, c := range stored {
 		position := side.Position{Commit: uint64(c.Commit), Index: uint32(c.Index)}
-		cursors[side.Lane{Stream: c.Stream, Index: c.Lane}] = side.Cursor{Generation: uint64(c.Generation), Position: position, Batches: uint64(c.Batches)}
+		cursors[side.Lane{Stream: c.Stream, Index: c.Lane}] = side.Cursor{Generation: uint64(c.Generation), Position: position, Batches: uint64(c.Batches), Wide: side.Wide(c.Wide)}
 	}
 	return cursors, Translate(err)
 }
@@ -86,8 +88,7 @@ func statement(sql string, args ...any) Statement {
 
 // Advance returns the statement that a batch's transaction must start with.
 func (s State) Advance(move side.Move) Statement {
-	return statement("SELECT _tidemark.advance($1, $2, $3, $4, $5)", s.Migration, move.Lane.Stream, move.Lane.Index,
-		store(move.Lane, move.From).array(), store(move.Lane, move.To).array())
+	return statement("SELECT _tidemark.advance($1, $2, $3, $4, $5)", s.Migration, move.Lane.Stream, move.Lane.Index, arrayOf(move.From), arrayOf(move.To))
 }
 
 // Admit returns the statement that an application's transaction on these tables must start with.

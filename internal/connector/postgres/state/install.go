@@ -15,12 +15,12 @@ import (
 )
 
 // format must rise with any change to the SQL that is released, or a migration under way keeps its old functions.
-const format = "Tidemark state, format 9"
+const format = "Tidemark state, format 10"
 
 // earlierFormats lack some tables and columns, and have other functions and views.
 var earlierFormats = []string{
 	"Tidemark state, format 1", "Tidemark state, format 2", "Tidemark state, format 3", "Tidemark state, format 4", "Tidemark state, format 5", "Tidemark state, format 6",
-	"Tidemark state, format 7", "Tidemark state, format 8",
+	"Tidemark state, format 7", "Tidemark state, format 8", "Tidemark state, format 9",
 }
 
 // storedFormat is that of a row of pg_namespace, named n. A restore may have left the comment out. Formats

@@ -13,6 +13,8 @@ import (
 func (c *conn) LaneOf(t *record.Table, key record.Key) int {
 	if c.store.options.UniqueIndexes && c.config.Placement.OneLane(t, t.HasUniqueIndex()) {
 		return 0
+	} else if turn, quiet := c.config.Placement.Quiet[t.Name]; quiet {
+		return turn % c.store.options.Lanes
 	}
 	return record.PartOf(t.Slot(key), c.store.options.Lanes)
 }
@@ -91,7 +93,9 @@ func (c *conn) checkBatch(batch side.Batch) error {
 		switch {
 		case change.Kind != side.Delete && (change.Kind != side.Put || change.Row == nil):
 			return errors.New("memside: a batch has a change that is no put of a row and no delete")
-		case !slices.ContainsFunc(batch.Moves(), func(m side.Move) bool { return m.Lane.Index == c.LaneOf(change.Table, change.Key) }):
+		case !slices.ContainsFunc(batch.Moves(), func(m side.Move) bool {
+			return m.Lane.Index == m.From.Wide.Lane(c.Layout(), c.LaneOf(change.Table, change.Key), change.Table, change.Key)
+		}):
 			return errors.New("memside: a batch has a key of another lane")
 		case seen[at] && !change.Table.EveryVersion:
 			return errors.New("memside: a batch has a key twice")

@@ -17,8 +17,6 @@ type Revision struct {
 	// Define has new definitions, and nil for a table that leaves the plan.
 	Define map[string]*record.Table
 	Recopy []string
-	// Widen has those of Recopy that were quiet, and are to have every lane.
-	Widen []string
 	// Resweep has redefined tables that a repairing sweep must go over.
 	Resweep []string
 	// Unscaled has those that it may mend although the target is live, since replay has padded numbers that their columns no longer pad.

@@ -183,7 +183,7 @@ func redefined(p *plan.Plan, r migration.Revision) *plan.Plan {
 	}
 	maps.Copy(tables, r.Define)
 	revised := *p
-	revised.Tables, revised.Placement = nil, p.Placement.Widened(r.Widen)
+	revised.Tables = nil
 	revised.Unsettle(func(o plan.Owned) bool { return o.Table == nil && tables[o.Name] != nil })
 	for _, t := range p.Tables {
 		if tables[t.Name] == nil { // another database's table of that name must not take its place
@@ -334,7 +334,6 @@ func (s catalog) recopy(ctx context.Context, now schedule.Situation, request api
 		}
 		if t != nil && !r.Restart && !slices.Contains(r.Recopy, name) {
 			r.Recopy = append(r.Recopy, name)
-			widen(&r, now, name)
 		}
 		// A live target that has gone back may lack indexes, and no copy builds them.
 		if r.Restart && now.State.Live == side.Target && now.Sides.Target.As.Indexer != nil && slices.Contains(request.AcceptLoss, string(side.Target)) {

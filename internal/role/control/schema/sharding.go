@@ -1,13 +1,10 @@
 package schema
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/placement"
 	"github.com/tidemark/tidemark/internal/core/record"
-	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
@@ -42,11 +39,4 @@ func wouldBeUnsharded(now schedule.Situation, t *record.Table, pin *record.Pin) 
 	arranger, pinned, unpinned := now.Sides.Target.As.Arranger, *t, *t
 	pinned.Pin, unpinned.Pin = pin, nil
 	return arranger != nil && len(placement.PinOf(&unpinned, now.Sides.Placement).ShardKey) == 0 && len(arranger.LostRules(&pinned)) > 0
-}
-
-// widen gives every lane to a quiet table that is copied again. No cursor stands for its keys once it is wiped, which a live target's never is.
-func widen(r *migration.Revision, now schedule.Situation, name string) {
-	if _, quiet := now.Sides.Placement.Quiet[name]; quiet && now.State.Live == side.Source {
-		r.Widen, r.Define[name] = append(r.Widen, name), cmp.Or(r.Define[name], now.Sides.Table(name))
-	}
 }

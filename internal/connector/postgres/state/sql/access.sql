@@ -66,8 +66,8 @@ BEGIN
     IF m.step <> 5 THEN
         PERFORM _tidemark.refuse(m);
     END IF;
-    UPDATE _tidemark.cursors SET generation = new[1], commit_number = new[2], index_number = new[3], batches = new[4]
-    WHERE (stream, lane) = (in_stream, in_lane) AND ARRAY[generation, commit_number, index_number, batches] = old;
+    UPDATE _tidemark.cursors SET generation = new[1], commit_number = new[2], index_number = new[3], batches = new[4], wide = new[5:]
+    WHERE (stream, lane) = (in_stream, in_lane) AND ARRAY[generation, commit_number, index_number, batches] || wide = old;
     IF NOT FOUND THEN
         RAISE 'the cursor has moved' USING ERRCODE = 'TM003';
     END IF;
@@ -86,7 +86,7 @@ BEGIN
     INSERT INTO _tidemark.cursors AS stored
     SELECT * FROM jsonb_populate_recordset(NULL::_tidemark.cursors, cursors)
     ON CONFLICT (stream, lane) DO UPDATE
-    SET (generation, commit_number, index_number, batches) =
-        (excluded.generation, excluded.commit_number, excluded.index_number, excluded.batches)
+    SET (generation, commit_number, index_number, batches, wide) =
+        (excluded.generation, excluded.commit_number, excluded.index_number, excluded.batches, excluded.wide)
     WHERE stored.generation < excluded.generation;
 END $$;

@@ -24,6 +24,8 @@ CREATE TABLE IF NOT EXISTS _tidemark.cursors (
     batches        bigint NOT NULL,
     PRIMARY KEY (stream, lane)
 ) WITH (fillfactor = 20);
+-- The numbers of side.Wide.
+ALTER TABLE _tidemark.cursors ADD IF NOT EXISTS wide bigint[] NOT NULL DEFAULT '{}';
 
 -- The migration's tables. Their rows here outlive them.
 CREATE TABLE IF NOT EXISTS _tidemark.tables (
