@@ -2,6 +2,8 @@ package mongo
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -10,6 +12,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -155,6 +158,34 @@ func refusedGroupsNameTheRow(t *testing.T, c *mongotest.Cluster) {
 	rows[10], rows[11] = account(10, 1, "note11"), account(11, 1, "note10")
 	f.ok(f.applyGrouped(f.updates(rows)...))
 	f.wantDocuments(rows)
+}
+
+// One shard refuses the second group, which spans both. The other then refuses the first.
+func refusedGroupsCrashNoRouter(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c, accountsAndRates()...).copying().copied()
+	changes := slices.DeleteFunc(f.updates(manyAccounts(100, 1)), func(c side.Change) bool { return f.side.CollectionOf(c.Table).Place.Shard(c.Key) == 0 })
+	f.table = f.config.Tables[1]
+	changes = append(changes, f.updates(manyAccounts(100, 1))...)
+	f.ok(f.apply(changes...))
+	for i, c := range changes {
+		changes[i].Row = account(c.Row.Values(nil, 3)[0].Int(), 2, "")
+	}
+	for _, table := range f.config.Tables {
+		f.run(f.admin, "collMod", table.Collection, "validator", store.Doc("balance", 1))
+	}
+	for _, slow := range c.Sets {
+		f.side = f.open() // Its collections are not resting.
+		_, err := f.side.Sessions.Transact(f.ctx, store.ForMigration, func(ctx context.Context) error {
+			f.okay(slow.Members[0].Run(f.ctx, store.Doc("configureFailPoint", "failCommand", "mode", store.Doc("times", 1),
+				"data", store.Doc("failCommands", bson.A{"bulkWrite"}, "failInternalCommands", true, "blockConnection", true, "blockTimeMS", 500))))
+			writes := documents.Bulk{AnyOrder: true, Hopeful: true}
+			for _, c := range changes {
+				writes.PutAgain(f.side.CollectionOf(c.Table).Collection, c.Key, c.Row)
+			}
+			return writes.Send(ctx, true)
+		})
+		f.require(errors.Is(err, documents.ErrHopeFailed), "the groups gave %v", err)
+	}
 }
 
 func groupsKeepToTheirShard(t *testing.T, c *mongotest.Cluster) {

@@ -24,6 +24,7 @@ func TestOrderAcrossShards(t *testing.T) {
 	t.Run("GroupsReplaceWholeDocuments", func(t *testing.T) { groupsReplaceWholeDocuments(t, c) })
 	t.Run("ShortGroupsBecomeUpserts", func(t *testing.T) { shortGroupsBecomeUpserts(t, c) })
 	t.Run("RefusedGroupsNameTheRow", func(t *testing.T) { refusedGroupsNameTheRow(t, c) })
+	t.Run("GroupsThatTwoShardsRefuseCrashNoRouter", func(t *testing.T) { refusedGroupsCrashNoRouter(t, c) })
 	t.Run("GroupsKeepToTheirShard", func(t *testing.T) { groupsKeepToTheirShard(t, c) })
 	t.Run("NewRowsAreInserted", func(t *testing.T) { newRowsAreInserted(t, c) })
 	t.Run("RefusedInsertsBecomeUpserts", func(t *testing.T) { refusedInsertsBecomeUpserts(t, c) })

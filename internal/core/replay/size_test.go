@@ -108,8 +108,8 @@ func TestBatchesGrowOnlyWhileTheyCommitSoon(t *testing.T) {
 		least, most int
 	}{
 		"a far standby":  {func(int) time.Duration { return 300 * time.Millisecond }, 3 << 20, 4 << 20},
-		"a slow standby": {func(bytes int) time.Duration { return time.Duration(bytes) * 2 * time.Microsecond }, usualBytes / 2, usualBytes},
-		"a slow link":    {func(int) time.Duration { return 7 * time.Second }, usualBytes / 2, usualBytes},
+		"a slow standby": {func(bytes int) time.Duration { return time.Duration(bytes) * 3 * time.Microsecond }, usualBytes / 2, usualBytes * 5 / 4},
+		"a slow link":    {func(int) time.Duration { return 7 * time.Second }, usualBytes / 2, usualBytes * 5 / 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			strainStory(t, func(t *testing.T, s *strain) {

@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"slices"
 
+	"go.mongodb.org/mongo-driver/v2/mongo"
+
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -24,6 +26,7 @@ const (
 	codeWriteConflict       = 112
 	codeValidationFailed    = 121
 	codeParallelArrays      = 171
+	codeNoRoomNow           = 365
 	codeTooLargeForCache    = 388
 	codeTooLarge            = 10334
 	codeDuplicateKey        = call.CodeDuplicateKey
@@ -55,6 +58,8 @@ type WriteError struct {
 	index, code int
 	// shut says that the collection was closed.
 	shut bool
+	// strained is for Strained.
+	strained bool
 	// ofID says that a duplicate is in the index of _id.
 	ofID bool
 	// breach is the reason of the first check that the validator found broken.
@@ -80,6 +85,20 @@ var notAboutRows = []int{10107, 11600, 11601, 11602, 12586, 12587, call.CodeStal
 // BlamesRow reports whether the write would fail again, because of its row. A row that is blamed wrongly is tried again within seconds.
 func (e *WriteError) BlamesRow() bool {
 	return !e.shut && (rowFaults[e.code] != "" || e.code >= firstAssertion && !slices.Contains(notAboutRows, e.code))
+}
+
+// rolledBackForRoom is how MongoDB tells the conflict with which it ends a transaction to free its cache from any other.
+const rolledBackForRoom = "oldest pinned transaction ID"
+
+// Strained reports whether MongoDB's cache had no room for a transaction. A smaller one may go through.
+func Strained(err error) bool {
+	if fault, ok := errors.AsType[*Fault](err); ok {
+		return fault.Reason == rowFaults[codeTooLargeForCache]
+	} else if failure, ok := errors.AsType[*WriteError](err); ok {
+		return failure.strained
+	}
+	failure, ok := errors.AsType[mongo.ServerError](err)
+	return ok && (failure.HasErrorCode(codeNoRoomNow) || failure.HasErrorCode(codeTooLargeForCache) || failure.HasErrorMessage(rolledBackForRoom))
 }
 
 // Fault is a write that failed because of its row.

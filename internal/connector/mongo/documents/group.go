@@ -125,9 +125,12 @@ func (b *Bulk) sendGroups(ctx context.Context, writes []bulkWrite) ([]bulkWrite,
 }
 
 // runGroups returns how many documents each update found. One that the reply leaves out counts as having found none.
+//
+// The command is ordered, so that a router sends a group that spans shards by itself. It would crash if one shard
+// refused that group and another an earlier one. Groups for one shard go together either way.
 func runGroups(ctx context.Context, buffer []byte, updates []bulkWrite) (found []int, _ error) {
 	c := updates[0].collection
-	command := appendBulkCommand(make([]byte, 0, len(buffer)+128*len(updates)+256), buffer, updates, false, false)
+	command := appendBulkCommand(make([]byte, 0, len(buffer)+128*len(updates)+256), buffer, updates, true, false)
 	reply, err := c.Database().Client().Database("admin").RunCommand(ctx, c.withBypass(ctx, command, false)).Raw()
 	if err != nil {
 		return nil, groupError(err, updates)
@@ -154,7 +157,7 @@ func runGroups(ctx context.Context, buffer []byte, updates []bulkWrite) (found [
 // groupError gives ErrHopeFailed for a failure that single writes might avoid or explain.
 func groupError(err error, updates []bulkWrite) error {
 	failure := asWriteError(err)
-	if (failure == nil || failure.code == codeWriteConflict) && !WantsSingly(err) {
+	if (failure == nil || failure.code == codeWriteConflict || failure.code == codeNoRoomNow) && !WantsSingly(err) {
 		return err
 	}
 	if failure != nil && failure.index >= 0 && failure.index < len(updates) {

@@ -213,7 +213,9 @@ func firstFailure(report bson.RawValue, indexField string) error {
 	pattern, _ := failure.Lookup("keyPattern").DocumentOK()
 	fields, _ := pattern.Elements()
 	breach := breachReason.Find(failure.Lookup("errInfo", "details").Value)
-	return &WriteError{index: int(index), code: int(code), breach: string(breach), shut: title == ShutterTitle, ofID: len(fields) == 1 && fields[0].Key() == "_id"}
+	message, _ := failure.Lookup("errmsg").StringValueOK()
+	strained := code == codeNoRoomNow || code == codeTooLargeForCache || code == codeWriteConflict && strings.Contains(message, rolledBackForRoom)
+	return &WriteError{index: int(index), code: int(code), strained: strained, breach: string(breach), shut: title == ShutterTitle, ofID: len(fields) == 1 && fields[0].Key() == "_id"}
 }
 
 // asWriteError returns the failure of one write that err stands for, or nil.
