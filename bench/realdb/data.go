@@ -23,7 +23,7 @@ const (
 	fieldBytes = 32
 	// partRows is how many rows one connection loads at a time.
 	partRows = 50_000
-	// largeTables is how many tables are large, where the others are small.
+	// largeTables is how many tables are usually large, where the others are small.
 	largeTables = 20
 )
 
@@ -55,7 +55,7 @@ const (
 
 // dataset is some like tables, whose values every tool can carry exactly.
 type dataset struct {
-	tables, rowBytes, partitions int
+	tables, largeTables, rowBytes, partitions int
 	// rows is how many each table has. Those after the first largeTables have smallRows, unless that is 0.
 	rows, smallRows int64
 	keys            keyKind
@@ -65,6 +65,8 @@ type dataset struct {
 	// lines gives the first table a child, and embedded puts that into its documents.
 	lines, embedded bool
 	largeHot        int64
+	// mixed sets rows and tables aside for a mixed peak.
+	mixed bool
 }
 
 func (d dataset) hasUniqueIndex() bool {
@@ -95,7 +97,7 @@ func (r row) bumped() row {
 func tableName(n int) string { return "t" + strconv.Itoa(n) }
 
 func (d dataset) rowsOf(table int) int64 {
-	if d.smallRows > 0 && table >= largeTables {
+	if d.smallRows > 0 && table >= d.largeTables {
 		return d.smallRows
 	}
 	return d.rows

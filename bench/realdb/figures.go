@@ -22,6 +22,8 @@ type figure struct {
 	runs func(*rig) []run
 }
 
+var smallPeak, largePeak = peakOn(20_000, 0, trafficRows), peakOn(724_000, 4000, 3*trafficRows)
+
 var figures = map[string]figure{
 	"families":      families(withStores(drainAndWriteSteadily)),
 	"families-back": families(switching(drainBack)),
@@ -45,8 +47,11 @@ var figures = map[string]figure{
 	"regret":      trafficOn(1_000_000, func(r *rig) []run { return r.eachTidemark(switching(rollBackAtOnce)) }),
 	"application": trafficOn(1_000_000, func(r *rig) []run { return r.eachTidemark(switching(aroundFinish)) }),
 	"return":      trafficOn(2_000_000, func(r *rig) []run { return r.eachTidemark(switching(drainBack)) }),
-	"peak":        peakOn(20_000, 0, trafficRows),
-	"peak-large":  peakOn(724_000, 4000, 3*trafficRows),
+
+	"peak":             smallPeak,
+	"peak-large":       largePeak,
+	"peak-mixed":       mixedOf(smallPeak),
+	"peak-large-mixed": mixedOf(largePeak),
 
 	"backlog-wide":  wideInserts(false, draining(singleRows)),
 	"backlog-jsonb": wideInserts(true, draining(singleRows)),

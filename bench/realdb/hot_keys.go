@@ -26,7 +26,7 @@ func init() {
 func addingToHotKeys(ctx context.Context, t *trial, m *tidemark, _ rowStore, _ documentStore) error {
 	var apps []*client.Client
 	for _, gateway := range m.cluster.Gateways {
-		app, err := client.Dial(ctx, client.Config{Gateways: []string{gateway}, Token: m.cluster.Token})
+		app, err := m.dial(ctx, gateway)
 		if err != nil {
 			return err
 		}

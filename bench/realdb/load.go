@@ -37,7 +37,8 @@ func (t *trial) newLoad(ctx context.Context) *load {
 }
 
 // divide gives transfers the last tenth of a table's rows to themselves, so that they meet no conflict.
-func divide(rows int64) (updateRows, transferRows int64) {
+func (d dataset) divide(table int) (updateRows, transferRows int64) {
+	rows := d.rowsOf(table) - 2*d.windowOf(table)
 	transferRows = rows / 10 / writers * writers
 	return (rows - transferRows) / writers * writers, transferRows
 }
@@ -45,14 +46,17 @@ func divide(rows int64) (updateRows, transferRows int64) {
 // startLoad starts the writers.
 func (t *trial) startLoad(ctx context.Context, s store) *load {
 	l := t.newLoad(ctx)
-	updateRows, transferRows := divide(t.data.rows)
+	updateRows, transferRows := t.data.divide(0)
+	inserts, updates := insertShare, updateShare
+	if t.data.mixed {
+		inserts, updates = mixedInsertShare, mixedUpdateShare
+	}
 	for w := range int64(writers) {
 		start := func(share float64, size int, write func(n int) error) {
-			period := time.Duration(float64(time.Second) * writers * float64(size) / share / float64(t.writesPerSecond))
-			l.running.Go(func() { l.keepPace(l.pacing, time.Now().Add(period*time.Duration(w)/writers), period, size, write) })
+			l.start(w, writers, share*float64(t.writesPerSecond), size, write)
 		}
-		start(insertShare, batchKeys, func(n int) error { return s.insert(ctx, t.newKeys(n)) })
-		start(updateShare, updateKeys, func(n int) error { return s.bump(ctx, keysOf(w, n, hotShare/updateShare, updateRows)) })
+		start(inserts, batchKeys, func(n int) error { return s.insert(ctx, t.newKeys(n)) })
+		start(updates, updateKeys, func(n int) error { return s.bump(ctx, keysOf(w, n, hotShare/updates, updateRows)) })
 		start(transferShare, batchKeys, func(n int) error {
 			keys := keysOf(w, n, 0, transferRows)
 			for i := range keys {
@@ -62,6 +66,14 @@ func (t *trial) startLoad(ctx context.Context, s store) *load {
 		})
 	}
 	return l
+}
+
+// start starts one of some writers that share a rate, and take turns.
+func (l *load) start(writer, of int64, writesPerSecond float64, size int, write func(n int) error) {
+	period := time.Duration(float64(time.Second) * float64(of) * float64(size) / writesPerSecond)
+	l.running.Go(func() {
+		l.keepPace(l.pacing, time.Now().Add(period*time.Duration(writer)/time.Duration(of)), period, size, write)
+	})
 }
 
 // keepPace writes a batch for each period.

@@ -25,10 +25,12 @@ import (
 type settings struct {
 	tidemarks, upFlags, fileLines         []string
 	gateways                              []string
+	nodes                                 map[string]string
 	dsync, schema                         string
 	postgresURL, mongoURL                 string
 	cacheMiB                              int
 	rounds, shards, members, tables       int
+	largeTables                           int
 	scale                                 float64
 	swapEvery, largeHot                   int64
 	writesPerSecond, readsPerSecond       int
@@ -38,7 +40,7 @@ type settings struct {
 }
 
 // gatewayFigures send requests to the gateways.
-var gatewayFigures = []string{"hot-keys", "payments", "peak", "peak-large"}
+var gatewayFigures = []string{"hot-keys", "payments", "peak", "peak-large", "peak-mixed", "peak-large-mixed"}
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -56,8 +58,8 @@ func command() *cobra.Command {
 		Short: "Measure migrations from PostgreSQL to MongoDB. Figures: " + strings.Join(names, ", "),
 		Args:  cobra.MatchAll(cobra.MinimumNArgs(1), cobra.OnlyValidArgs), ValidArgs: names,
 		RunE: func(c *cobra.Command, args []string) error {
-			if s.rounds < 1 || s.members < 1 || s.tables < 1 || s.scale <= 0 || s.writesPerSecond < 1 || s.readsPerSecond < 1 || s.duration <= 0 {
-				return errors.New("--rounds, --members, --tables, --scale, --writes, --reads and --duration must be positive")
+			if s.rounds < 1 || s.members < 1 || s.tables < 1 || s.largeTables < 1 || s.scale <= 0 || s.writesPerSecond < 1 || s.readsPerSecond < 1 || s.duration <= 0 {
+				return errors.New("--rounds, --members, --tables, --large-tables, --scale, --writes, --reads and --duration must be positive")
 			}
 			if _, known := schemas[s.schema]; !known {
 				return fmt.Errorf("there is no schema %q", s.schema)
@@ -86,7 +88,8 @@ func command() *cobra.Command {
 	flags.StringVar(&s.schema, "schema", "plain", "plain, indexed (three secondary indexes) or unique (one of those is unique)")
 	flags.StringSliceVar(&s.tidemarks, "tidemark", []string{"./tidemark"}, "the tidemark programs, which take turns")
 	flags.BoolVar(&s.running, "running", false, "use the cluster that TIDEMARK_CONTROL names, whose CPU is not counted (default: start one here for each run)")
-	flags.StringSliceVar(&s.gateways, "gateways", nil, "the `URLs` of that cluster's gateways, which have the token in TIDEMARK_TOKEN")
+	flags.StringSliceVar(&s.gateways, "gateways", nil, "the `URLs` of that cluster's gateways, which take TIDEMARK_TOKEN or TIDEMARK_CREDENTIALS")
+	flags.StringToStringVar(&s.nodes, "nodes", nil, "`NAME=URL` of each of its nodes' --debug-listen, for --every")
 	flags.StringArrayVar(&s.upFlags, "up-flag", nil, "a flag for tidemark up, which otherwise has its defaults")
 	flags.StringArrayVar(&s.fileLines, "file-line", nil, "a line for the migration file, which otherwise has its defaults")
 	flags.Int64Var(&s.swapEvery, "swap-every", 0, "in a backlog, have two rows trade the value of the unique column once in so many changes")
@@ -96,12 +99,13 @@ func command() *cobra.Command {
 	flags.StringVar(&s.dsync, "dsync", "", "the dsync program (default: leave it out)")
 	flags.IntVar(&s.rounds, "rounds", 3, "runs of each tool")
 	flags.Float64Var(&s.scale, "scale", 1, "multiplies the numbers of rows and changes")
-	flags.IntVar(&s.tables, "tables", figures["peak"].data.tables, "how many tables, for tables, peak and peak-large")
+	flags.IntVar(&s.tables, "tables", figures["peak"].data.tables, "how many tables, for tables and the peaks")
+	flags.IntVar(&s.largeTables, "large-tables", largeTables, "how many of them are large, for peak-large and peak-large-mixed")
 	flags.IntVar(&s.writesPerSecond, "writes", 80_000, "writes a second, for lag, application and hot-keys")
-	flags.IntVar(&s.readsPerSecond, "reads", 500, "single reads a second, with a fifth as many single updates, for peak and peak-large")
+	flags.IntVar(&s.readsPerSecond, "reads", 500, "single reads a second, with a fifth as many single updates, for the peaks")
 	flags.DurationVar(&s.duration, "duration", 30*time.Second, "how long to write in each direction for lag, and in each stretch for application")
-	flags.DurationVar(&s.control, "control", 0, "how long the load of peak and peak-large runs alone before start (default: --duration, up to 20s)")
-	flags.DurationVar(&s.every, "every", 0, "in peak and peak-large, also print the load's rate and delays so often")
+	flags.DurationVar(&s.control, "control", 0, "how long the load of a peak runs alone before start (default: --duration, up to 20s)")
+	flags.DurationVar(&s.every, "every", 0, "in a peak, also print so often the load's rate and delays, the status, and the size of all that may grow")
 	flags.DurationVar(&s.limit, "limit", 10*time.Minute, "the longest that one run may take, beside --duration and --control")
 	flags.BoolVar(&s.json, "json", false, "print the runs as JSON, and the text on standard error")
 	return c

@@ -49,7 +49,7 @@ var errPayAgain = errors.New("the payment has to be sent again")
 // paying times payments on the target from the moment of the cutover: through the gateway, and then through a plain driver.
 // With claims it also times a driver that first asks every shard for each value, as it would have to if they were filled in only now.
 func paying(ctx context.Context, t *trial, m *tidemark, _ rowStore, target documentStore) error {
-	app, err := client.Dial(ctx, client.Config{Gateways: m.cluster.Gateways, Token: m.cluster.Token})
+	app, err := m.dial(ctx, m.cluster.Gateways...)
 	if err != nil {
 		return err
 	}

@@ -52,23 +52,34 @@ func throughThePeak(ctx context.Context, t *trial, m *tidemark, source rowStore,
 	if _, err := t.app.Exec(ctx, bumpEachFunction); err != nil {
 		return err
 	}
-	requests, err := pgxpool.New(ctx, withOption(withDatabase(t.postgresURL, t.name, t.appUser()), fmt.Sprint("default_query_exec_mode=exec&pool_max_conns=", 2*rowRequesters)))
+	requests, err := t.unpreparedPool(ctx, 2*rowRequesters)
 	if err != nil {
 		return err
 	}
 	defer requests.Close()
-	gateway, err := client.Dial(ctx, client.Config{Gateways: m.cluster.Gateways, Token: m.cluster.Token})
+	gateway, err := m.dial(ctx, m.cluster.Gateways...)
 	if err != nil {
 		return err
 	}
 	defer gateway.Close()
 	rows, documents, line := spreadRows{source, requests}, spreadDocuments{target, gateway}, &timeline{trial: t, tool: m}
+	if t.data.mixed {
+		if line.mix, err = t.newMix(ctx, m, gateway, target); err != nil {
+			return err
+		}
+		defer line.mix.pool.Close()
+	}
 	line.enter(warmUpPhase)
 	defer func() { m.observe = nil; t.report(line.end(err != nil)) }()
 
 	load := t.startLoad(ctx, rows)
 	t.startRequests(ctx, load, rows, rowRequesters, &line.reads, &line.updates)
 	defer func() { load.stop() }()
+	if line.mix != nil {
+		line.mix.startSlides(ctx, load, rows)
+		defer line.mix.startClients(ctx).stop()
+		m.started = line.mix.connect
+	}
 	defer line.tick(ctx)()
 	warmUp := min(t.duration, longestWarmUp)
 	if err := retry.Sleep(ctx, warmUp); err != nil {
@@ -90,7 +101,15 @@ func throughThePeak(ctx context.Context, t *trial, m *tidemark, source rowStore,
 	line.enter(wayBackPhase)
 	load = t.startLoad(ctx, documents)
 	t.startRequests(ctx, load, documents, documentRequesters, &line.reads, &line.updates)
+	if line.mix != nil {
+		line.mix.turnHot(1)
+		line.mix.startSlides(ctx, load, documents)
+	}
 	return line.switchUnder(ctx, load, rollbackPhase, documents, rows, t.data.rows+maxProbes)
+}
+
+func (t *trial) unpreparedPool(ctx context.Context, size int) (*pgxpool.Pool, error) {
+	return pgxpool.New(ctx, withOption(withDatabase(t.postgresURL, t.name, t.appUser()), fmt.Sprint("default_query_exec_mode=exec&pool_max_conns=", size)))
 }
 
 // switchUnder probes the lag in the phase that is under way, and then switches in a phase that is named for the command.
@@ -112,15 +131,28 @@ func (l *timeline) switchUnder(ctx context.Context, load *load, verb string, liv
 	return err
 }
 
-// place draws the table for an update. Hot keys are in the first, and the one of rank n gets about 1/n as many of the others.
+// drawTable draws the table of rank n about 1/n as often as the first, but none that a mixed peak has set aside.
+func (d dataset) drawTable() int {
+	for {
+		n := int(math.Pow(float64(d.tables+1), rand.Float64())) - 1
+		if quiet := d.quietTables(); !d.mixed || n != d.outbox() && n != quiet[0] && n != quiet[1] {
+			return n
+		}
+	}
+}
+
+// place draws the table for an update. Hot keys are in the first.
 // A small table's key is one that belongs to the same writer and the same kind of write.
-func (d dataset) place(key int64) (string, int64) {
+func (t *trial) place(key int64) (string, int64) {
 	if key < hotKeys {
 		return tableName(0), key
 	}
-	n := int(math.Pow(float64(d.tables+1), rand.Float64())) - 1
-	updateRows, transferRows := divide(d.rowsOf(n))
-	if firstTransfer, _ := divide(d.rows); key >= firstTransfer {
+	n := int(t.hotTable.Load())
+	if n == 0 || rand.Float64() >= hotTableShare {
+		n = t.data.drawTable()
+	}
+	updateRows, transferRows := t.data.divide(n)
+	if firstTransfer, _ := t.data.divide(0); key >= firstTransfer {
 		return tableName(n), updateRows + (key-firstTransfer)%transferRows
 	}
 	return tableName(n), key % updateRows
@@ -159,7 +191,7 @@ func (s spreadRows) add(ctx context.Context, batch *pgx.Batch, keys []int64, amo
 	}
 	statements := map[statement][]int64{}
 	for i, key := range keys {
-		table, key := s.data.place(key)
+		table, key := s.place(key)
 		in := statement{table: table, amount: amounts[i%len(amounts)]}
 		for slices.Contains(statements[in], key) {
 			in.round++
@@ -211,7 +243,7 @@ func (s spreadDocuments) bump(ctx context.Context, keys []int64) error {
 func (s spreadDocuments) addThroughGateway(ctx context.Context, keys []int64) error {
 	ops := make([]client.Op, len(keys))
 	for i, key := range keys {
-		table, key := s.data.place(key)
+		table, key := s.place(key)
 		ops[i] = client.Add(table, client.Values{"balance": 1}, key)
 	}
 	_, err := s.gateway.Do(ctx, ops...)
@@ -226,7 +258,7 @@ func (s spreadDocuments) add(ctx context.Context, keys []int64, amounts ...int64
 	db := s.app.Database()
 	writes := make([]mongo.ClientBulkWrite, len(keys))
 	for i, key := range keys {
-		table, key := s.data.place(key)
+		table, key := s.place(key)
 		model := mongo.NewClientUpdateOneModel().SetFilter(bson.D{{Key: "_id", Value: key}}).SetUpdate(increment(amounts[i%len(amounts)]))
 		writes[i] = mongo.ClientBulkWrite{Database: db.Name(), Collection: table, Model: model}
 	}

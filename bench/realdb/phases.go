@@ -11,6 +11,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/latency"
 	"github.com/tidemark/tidemark/internal/base/retry"
 )
 
@@ -24,6 +25,8 @@ const (
 	wayBackPhase  = "way back"
 	rollbackPhase = "rollback"
 )
+
+const timeLayout = "15:04:05.0"
 
 // phase is one stretch of a migration under load.
 type phase struct {
@@ -41,8 +44,11 @@ type phase struct {
 	LagSeconds   float64 `json:"lag_seconds"`
 	PauseSeconds float64 `json:"pause_seconds,omitempty"`
 	Refusals     int     `json:"refusals,omitempty"`
-	// Waits counts the looks at the status by what the copy was waiting for.
-	Waits map[string]int `json:"waits,omitempty"`
+	// Waits has the seconds by what the copy was waiting for, and StatusLag the lag. Each look at the status stands for the time since the last.
+	Waits     map[string]float64 `json:"waits,omitempty"`
+	StatusLag delay              `json:"status_lag,omitzero"`
+	// Mix has the kinds of write that only a mixed peak has.
+	Mix map[string]kindResult `json:"mix,omitempty"`
 }
 
 // timeline cuts a run into phases.
@@ -50,8 +56,14 @@ type timeline struct {
 	trial          *trial
 	tool           *tidemark
 	reads, updates delays
+	// mix is nil in a plain peak.
+	mix *mix
 
-	phases []phase
+	phases     []phase
+	milestones milestones
+	lags       latency.Histogram
+	// started is when start was run, and looked when the status was last read.
+	started, looked time.Time
 	// elapsed and written are of the last phase's beginning.
 	elapsed func(int64) result
 	written int64
@@ -63,7 +75,10 @@ func (l *timeline) enter(name string) {
 		return
 	}
 	l.endPhase()
-	l.phases = append(l.phases, phase{Name: name, Began: time.Now(), Waits: map[string]int{}})
+	l.phases = append(l.phases, phase{Name: name, Began: time.Now(), Waits: map[string]float64{}})
+	if l.looked = time.Now(); name == startingPhase {
+		l.started, l.milestones = l.looked, milestones{}
+	}
 	l.elapsed = l.trial.stopwatch(name, l.tool.label(), l.tool.pids)
 }
 
@@ -75,13 +90,18 @@ func (l *timeline) endPhase() {
 	res := l.elapsed(written - l.written)
 	p.Seconds, p.Writes, p.CPUSeconds, l.written = res.Seconds, res.Rows, res.CPUSeconds, written
 	p.Reads, p.Updates = *delayOf(&l.reads.phase), *delayOf(&l.updates.phase)
+	p.StatusLag = *delayOf(&l.lags)
+	if l.mix != nil {
+		p.Mix = l.mix.drain()
+	}
 	printStretch(fmt.Sprintf("%s: %.1f s", p.Name, p.Seconds), res.RowsPerSecond, &p.Reads, &p.Updates)
 }
 
-// tick prints a line as often as --every asks, until it is stopped. A phase's p99 does not show whether one stall has made it.
+// tick prints two lines as often as --every asks, until it is stopped. A phase's p99 does not show whether one stall has made it.
 func (l *timeline) tick(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var ticking sync.WaitGroup
+	ticking.Go(func() { l.trial.watchGrowth(ctx, l.tool) })
 	ticking.Go(func() {
 		for l.trial.every > 0 {
 			began, written := time.Now(), l.trial.written.Load()
@@ -97,7 +117,7 @@ func (l *timeline) tick(ctx context.Context) (stop func()) {
 
 // printStretch begins with the time at the stretch's end, by which it can be set beside the servers' logs.
 func printStretch(name string, writesPerSecond float64, reads, updates *delay) {
-	fmt.Fprintf(os.Stderr, "%s %s, %.0f writes/s; p50 and p99 in ms: reads %.2f, %.2f, updates %.2f, %.2f\n", time.Now().Format("15:04:05.0"), name, writesPerSecond,
+	fmt.Fprintf(os.Stderr, "%s %s, %.0f writes/s; p50 and p99 in ms: reads %.2f, %.2f, updates %.2f, %.2f\n", time.Now().Format(timeLayout), name, writesPerSecond,
 		1e3*reads.P50Seconds, 1e3*reads.P99Seconds, 1e3*updates.P50Seconds, 1e3*updates.P99Seconds)
 }
 
@@ -112,11 +132,20 @@ func (l *timeline) has(name string) bool {
 func (l *timeline) observe(s status) {
 	l.current().LagSeconds = max(l.current().LagSeconds, s.LagSeconds)
 	if s.Copy.Limit != "" {
-		l.current().Waits[s.Copy.Limit]++
+		l.current().Waits[s.Copy.Limit] += time.Since(l.looked).Seconds()
+	}
+	for range max(min(time.Since(l.looked), time.Second)/statusPeriod, 1) {
+		l.lags.Record(time.Duration(s.LagSeconds * float64(time.Second)))
+	}
+	if l.looked = time.Now(); s.begun() {
+		l.milestones.observe(s, time.Since(l.started).Seconds())
+	}
+	if l.mix != nil {
+		l.mix.observe(s)
 	}
 	if s.Ready {
 		l.enter(steadyPhase)
-	} else if !l.has(steadyPhase) && s.Phase != "idle" && s.Phase != "aborted" { // those are from before the start
+	} else if !l.has(steadyPhase) && s.begun() {
 		l.enter(s.Phase)
 	}
 }
@@ -125,7 +154,7 @@ func (l *timeline) observe(s status) {
 func (l *timeline) end(failed bool) result {
 	l.endPhase()
 	l.current().Unfinished = failed
-	res := result{Figure: "phases", Tool: l.tool.label(), Phases: l.phases[1:]}
+	res := result{Figure: "phases", Tool: l.tool.label(), Phases: l.phases[1:], Milestones: l.milestones}
 	for _, p := range res.Phases {
 		res.Seconds += p.Seconds
 	}
@@ -155,7 +184,28 @@ func phaseTable(r result) string {
 		}
 	}
 	_ = table.Flush() // a Builder does not fail
-	return text.String() + verdict + "\n"
+	return text.String() + mixTable(r.Phases) + r.Milestones.String() + verdict + "\n"
+}
+
+// mixTable has the rate, the failures and the delay of each kind of write in a mixed peak.
+func mixTable(phases []phase) string {
+	kinds := slices.Sorted(maps.Keys(phases[0].Mix))
+	if len(kinds) == 0 {
+		return ""
+	}
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "writes/s, failed, p99 ms\t%s\n", strings.Join(kinds, "\t"))
+	for _, p := range phases {
+		fmt.Fprint(table, p.Name)
+		for _, name := range kinds {
+			k := p.Mix[name]
+			fmt.Fprintf(table, "\t%.0f %d %.0f", float64(k.Writes)/max(p.Seconds, 0.001), k.Failed, 1e3*k.Delay.P99Seconds)
+		}
+		fmt.Fprintln(table)
+	}
+	_ = table.Flush() // a Builder does not fail
+	return text.String()
 }
 
 func (p phase) remarks() (text string) {
@@ -165,8 +215,11 @@ func (p phase) remarks() (text string) {
 	if p.Refusals > 0 {
 		text += fmt.Sprintf("; refused %d times", p.Refusals)
 	}
+	if p.Name == "copying" || p.Name == "verifying" {
+		text += fmt.Sprintf("; lag p50 %.1f, p99 %.1f", p.StatusLag.P50Seconds, p.StatusLag.P99Seconds)
+	}
 	for _, wait := range slices.Sorted(maps.Keys(p.Waits)) {
-		text += fmt.Sprintf("; %s %d", wait, p.Waits[wait])
+		text += fmt.Sprintf("; %s %.0f%%", wait, 100*p.Waits[wait]/p.Seconds)
 	}
 	if p.Unfinished {
 		text += "; unfinished"

@@ -41,3 +41,13 @@ func TestTimeToCutoverLeavesOutTheSteadyPhase(t *testing.T) {
 		t.Error(text)
 	}
 }
+
+func TestMilestonesAreWhenEachShareWasFirstSeen(t *testing.T) {
+	m := milestones{}
+	for second, copied := range []float64{0.2, 0.6, 0.4, 0.7, 1, 1} {
+		m.observe(status{Copy: progress{Fraction: copied}}, float64(second))
+	}
+	if got := m.String(); got != "half, 90% and all rows copied at [1.0 4.0 4.0] s\n" {
+		t.Error(got)
+	}
+}

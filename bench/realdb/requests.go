@@ -37,7 +37,7 @@ func (d *delays) record(took time.Duration) {
 // startRequests adds single reads and updates to a load, and times those that succeed. They leave the hot keys alone,
 // whose wait is for the load's own locks.
 func (t *trial) startRequests(ctx context.Context, l *load, s requestStore, requesters int, reads, updates *delays) {
-	updateRows, _ := divide(t.data.rows)
+	updateRows, _ := t.data.divide(0)
 	start := func(period time.Duration, of *delays, request func(context.Context, string, int64) error) {
 		l.running.Go(func() {
 			for due := time.Now().Add(rand.N(period)); ; due = due.Add(period) {
@@ -47,7 +47,7 @@ func (t *trial) startRequests(ctx context.Context, l *load, s requestStore, requ
 				}
 				// A request counts the time that it waited behind another, but not a timer's delay.
 				sent := time.Now()
-				table, key := t.data.place(hotKeys + rand.N(updateRows-hotKeys))
+				table, key := t.place(hotKeys + rand.N(updateRows-hotKeys))
 				if request(ctx, table, key) == nil {
 					of.record(time.Since(sent) + max(late, 0))
 				}
@@ -68,8 +68,12 @@ func (s spreadRows) readOne(ctx context.Context, table string, key int64) error 
 }
 
 func (s spreadRows) bumpOne(ctx context.Context, table string, key int64) error {
-	_, err := s.requests.Exec(ctx, "UPDATE "+table+" SET balance = balance + 1 WHERE id = $1", key)
+	_, err := s.requests.Exec(ctx, bumpStatement(table), key)
 	return err
+}
+
+func bumpStatement(table string) string {
+	return "UPDATE " + table + " SET balance = balance + 1 WHERE id = $1"
 }
 
 func (s spreadDocuments) readOne(ctx context.Context, table string, key int64) error {

@@ -34,7 +34,8 @@ type result struct {
 	Lag       *lag   `json:"lag,omitempty"`
 	Delay     *delay `json:"delay,omitempty"`
 	// Phases, if there are any, are all that the result has to say.
-	Phases []phase `json:"phases,omitempty"`
+	Phases     []phase    `json:"phases,omitempty"`
+	Milestones milestones `json:"milestones,omitempty"`
 	// LoadAverage is the machine's, over the minute before the run ended.
 	LoadAverage float64 `json:"load_average"`
 }

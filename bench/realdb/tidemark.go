@@ -6,12 +6,15 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 )
@@ -29,25 +32,42 @@ type tidemark struct {
 	program, dir string
 	// observe, if set, is given each status that is read.
 	observe func(status)
+	// started, if set, runs beside the copy once start has returned.
+	started func(context.Context) error
 	cluster struct {
 		Control, Gateways []string
 		Token             string
-		Nodes             []struct{ PID int }
+		Nodes             []node
 	}
 }
 
 // status is what the benchmark reads of `tidemark status --json`.
 type status struct {
-	Phase      string
-	Ready      bool
-	Drift      int64
-	LagSeconds float64 `json:"lag_seconds"`
-	Copy       struct {
-		Limit            string
-		RemainingSeconds float64 `json:"remaining_seconds"`
-	}
+	Phase            string
+	Ready            bool
+	Drift            int64
+	LagSeconds       float64 `json:"lag_seconds"`
+	Copy, Sweep      progress
+	Replay           struct{ Changes int64 }
+	Tables           []struct{ Copy progress }
 	Blockers, Errors []string
 }
+
+type progress struct {
+	Limit            string
+	Rows             int64
+	Fraction         float64
+	RemainingSeconds float64 `json:"remaining_seconds"`
+}
+
+// node is one of Tidemark's processes. Debug is where it has its metrics.
+type node struct {
+	Name, Debug string
+	PID         int
+}
+
+// begun reports whether the status is that of this run's migration.
+func (s status) begun() bool { return s.Phase != "idle" && s.Phase != "aborted" }
 
 func startTidemark(ctx context.Context, t *trial, program string) (*tidemark, error) {
 	dir, err := os.MkdirTemp("", "tidemark-")
@@ -57,6 +77,9 @@ func startTidemark(ctx context.Context, t *trial, program string) (*tidemark, er
 	m := &tidemark{trial: t, program: program, dir: dir}
 	if t.running {
 		m.cluster.Gateways, m.cluster.Token = t.gateways, os.Getenv("TIDEMARK_TOKEN")
+		for _, name := range slices.Sorted(maps.Keys(t.nodes)) {
+			m.cluster.Nodes = append(m.cluster.Nodes, node{Name: name, Debug: t.nodes[name]})
+		}
 		return m, nil
 	}
 	if _, err := m.run(ctx, slices.Concat([]string{"up", "--dir", dir, "--source-nodes=0", "--target-shards=0", "--detach"}, t.upFlags)...); err != nil {
@@ -93,13 +116,21 @@ func (m *tidemark) label() string {
 	return filepath.Base(m.program)
 }
 
+func (m *tidemark) status(ctx context.Context) (now status, _ error) {
+	output, err := m.run(ctx, "status", "--json")
+	if err == nil {
+		err = json.Unmarshal(output, &now)
+	}
+	return now, err
+}
+
 // await reads the status until done accepts it. Drift, which nobody has made, fails it.
 func (m *tidemark) await(ctx context.Context, done func(status) bool) error {
-	for now := (status{}); ; {
-		output, err := m.run(ctx, "status", "--json")
+	for last := (status{}); ; {
+		now, err := m.status(ctx)
 		if err == nil {
-			now = status{}
-			err = json.Unmarshal(output, &now)
+			last = now
+			last.Tables = nil
 		}
 		if err == nil && m.observe != nil {
 			m.observe(now)
@@ -113,13 +144,15 @@ func (m *tidemark) await(ctx context.Context, done func(status) bool) error {
 		// Each look starts a process, which takes a third of a core at the shortest period.
 		pause := min(max(statusPeriod, time.Duration(now.Copy.RemainingSeconds*float64(time.Second))/8), time.Second)
 		if err = errors.Join(err, retry.Sleep(ctx, pause)); err != nil {
-			return fmt.Errorf("%w; the last status was %+v", err, now)
+			return fmt.Errorf("%w; the last status was %+v", err, last)
 		}
 	}
 }
 
+func (m *tidemark) file() string { return filepath.Join(m.dir, "migration.yaml") }
+
 func (m *tidemark) copy(ctx context.Context) error {
-	t, path := m.trial, filepath.Join(m.dir, "migration.yaml")
+	t, path := m.trial, m.file()
 	accepted := "shared_cluster"
 	if t.data.partitions > 0 {
 		accepted += ", t0.partitions"
@@ -144,7 +177,14 @@ func (m *tidemark) copy(ctx context.Context) error {
 	if _, err := m.run(ctx, "start", "-f", path); err != nil {
 		return err
 	}
-	return m.await(ctx, func(s status) bool { return s.Phase != "starting" && s.Phase != "copying" && s.Phase != "halted" })
+	group, ctx := errgroup.WithContext(ctx)
+	if m.started != nil {
+		group.Go(func() error { return m.started(ctx) })
+	}
+	group.Go(func() error {
+		return m.await(ctx, func(s status) bool { return s.Phase != "starting" && s.Phase != "copying" && s.Phase != "halted" })
+	})
+	return group.Wait()
 }
 
 func (m *tidemark) follow(ctx context.Context) error { return m.copy(ctx) }

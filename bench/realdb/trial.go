@@ -23,6 +23,8 @@ type trial struct {
 	report func(result)
 	// inserted counts the rows that the writers have added, and written the steady loads' writes.
 	inserted, written atomic.Int64
+	// hotTable is the number of a quiet table that has turned hot, or 0.
+	hotTable atomic.Int64
 	// finished says that the sides were compared before a finish, and have gone apart since.
 	finished bool
 }
@@ -33,18 +35,22 @@ type run func(context.Context, *trial) error
 func (r *rig) play(ctx context.Context, f figure, report func(result)) error {
 	data := f.data
 	if data.tables > 1 {
-		data.tables = r.tables
+		data.tables, data.largeTables = r.tables, r.largeTables
 	}
 	data.rows, data.indexes = max(r.scaled(data.rows), f.leastRows), schemas[r.schema]
 	if data.smallRows > 0 {
 		data.smallRows = max(r.scaled(data.smallRows), trafficRows)
 	}
 	data.embedded, data.largeHot = data.lines && r.embed, r.largeHot
-	if err := data.create(ctx, r); err != nil {
-		return fmt.Errorf("make the data: %w", err)
-	}
+	made := false
 	for range r.rounds {
 		for _, run := range f.runs(r) {
+			if !made {
+				if err := data.create(ctx, r); err != nil {
+					return fmt.Errorf("make the data: %w", err)
+				}
+			}
+			made = !data.mixed // which moves the keys
 			if err := r.withTarget(ctx, data, report, run); err != nil {
 				return err
 			}
