@@ -106,6 +106,27 @@ func TestPrimaryLetsGoOfTheLogThatAStandbyDecodes(t *testing.T) {
 	f.require(len(f.changes(released)) == 1, "the primary did not keep what was not released")
 }
 
+// A slot passes over each record of running transactions that comes while an earlier one awaits its release.
+func TestPrimaryKeepsTheCatalogRowsThatAStandbysSlotClaims(t *testing.T) {
+	f, standby := withStandby(t)
+	log, _ := f.tap(standby, f.start)
+	const slots = "SELECT string_agg(slot_name || conflicting, ' ') FROM pg_replication_slots"
+	before := standby.text(slots)
+	for range 2 {
+		f.admin("CREATE TYPE brief AS ENUM ('a')")
+		f.admin("DROP TYPE brief")
+		f.admin("SELECT pg_log_standby_snapshot()")
+	}
+	released := f.tick()
+	f.drain(log, f.tick())
+	log.Release(released)
+	f.await(fmt.Sprint("SELECT bool_or(confirmed_flush_lsn - '0/0' > ", released.Commit, ") FROM pg_replication_slots"))
+	time.Sleep(17 * time.Second) // for the next skip, if there is one
+	f.admin("VACUUM pg_enum")
+	standby.await(fmt.Sprint("pg_last_wal_replay_lsn() - '0/0' > ", f.tick().Commit))
+	standby.want(slots, before)
+}
+
 func TestLogGoesOnFromThePrimaryWhateverBefallsTheStandby(t *testing.T) {
 	for name, harm := range map[string]func(standby *fixture){
 		"crash": func(standby *fixture) { standby.server.Kill() },

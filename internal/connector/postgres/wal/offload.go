@@ -28,8 +28,12 @@ const (
 	lookGap       = 250 * time.Millisecond
 	lagLooks      = 4
 	trailingLooks = 20
-	// Each skip reads the log from the slot's restart point, which the server moves only every 15 s.
-	skipGap = 15 * time.Second
+	// But the primary must first read the log from its slot's restart point, about bytesPerLook in a look.
+	// So a standby gets that much longer, up to mostSpareLooks.
+	bytesPerLook   = 32 << 20
+	mostSpareLooks = 24
+	// Each skip reads from there too. The server gives a slot a new restart point about every 15 s.
+	leastSkipGap, mostSkipGap = 8 * time.Second, time.Minute
 )
 
 var (
@@ -48,13 +52,7 @@ func (l *Log) offload(ctx context.Context) {
 	}
 	defer t.close(ctx)
 	l.offered.Store(t)
-	l.running.Go(func() {
-		for retry.Sleep(ctx, skipGap) == nil {
-			if l.tapped.Load() != nil {
-				l.endIf(l.source.Slot.skipTo(ctx, pglogrepl.LSN(l.released.Load())))
-			}
-		}
-	})
+	l.running.Go(func() { l.skipBehind(ctx, t) })
 	var lag lagGauge
 	for retry.Sleep(ctx, lookGap) == nil {
 		replayed, err := t.replayed(ctx)
@@ -62,23 +60,39 @@ func (l *Log) offload(ctx context.Context) {
 			err = lag.judgeFor(pglogrepl.LSN(l.received.Load()), replayed)
 		}
 		l.endIf(l.blame(ctx, t, err))
-		flushed, err := l.source.Slot.flushedSince(ctx, l.primaryStarted)
-		if lag.note(flushed); err == nil && flushed < replayed {
+		flushed, keptBytes, err := l.source.Slot.flushedSince(ctx, l.primaryStarted)
+		if lag.note(flushed, keptBytes); err == nil && flushed < replayed {
 			err = errors.New("the primary's log is shorter than its standby's")
 		}
 		l.endIf(err)
 	}
 }
 
-// lagGauge has where the primary's log ended at the last few looks, the latest first.
-type lagGauge struct {
-	flushed  [lagLooks]pglogrepl.LSN
-	trailing int
+// skipBehind skips the primary's slot ahead, once for each move of the tap's hold on the catalogs. After a second skip it
+// could hold less than the tap, which a vacuum would then end. See journal/the-reader-left-the-standby.md.
+func (l *Log) skipBehind(ctx context.Context, t *tap) {
+	hold, skipped := "", time.Now()
+	for retry.Sleep(ctx, offloadGap) == nil {
+		if l.tapped.Load() == nil || time.Since(skipped) < leastSkipGap {
+			continue
+		}
+		confirmed, held, err := t.holds(ctx)
+		if l.endIf(l.blame(ctx, t, err)); err == nil && (held != hold || time.Since(skipped) > mostSkipGap) {
+			l.endIf(l.source.Slot.skipTo(ctx, min(confirmed, pglogrepl.LSN(l.released.Load()))))
+			hold, skipped = held, time.Now()
+		}
+	}
 }
 
-func (g *lagGauge) note(flushed pglogrepl.LSN) {
+// lagGauge has where the primary's log ended at the last few looks, the latest first.
+type lagGauge struct {
+	flushed         [lagLooks + mostSpareLooks]pglogrepl.LSN
+	trailing, spare int
+}
+
+func (g *lagGauge) note(flushed pglogrepl.LSN, keptBytes int64) {
 	copy(g.flushed[1:], g.flushed[:])
-	g.flushed[0] = flushed
+	g.flushed[0], g.spare = flushed, int(min(max(keptBytes/bytesPerLook, 0), mostSpareLooks))
 }
 
 // judgeFor spares a standby that is well ahead of its reader. The primary would give the log no sooner, and would pay for it.
@@ -94,7 +108,7 @@ func (g *lagGauge) judge(replayed pglogrepl.LSN) error {
 	if g.trailing++; replayed >= g.flushed[0] {
 		g.trailing = 0
 	}
-	if replayed < g.flushed[lagLooks-1] || g.trailing >= trailingLooks {
+	if replayed < g.flushed[lagLooks-1+g.spare] || g.trailing >= trailingLooks+g.spare {
 		return errors.New("it lags too far for a switch")
 	}
 	return nil
@@ -193,15 +207,16 @@ func (l *Log) awaitStandbys(ctx context.Context, through side.Position) error {
 	})
 }
 
-// flushedSince returns how far the primary has flushed its log. It fails if that is not the server which started then, or no longer keeps the log.
-func (s Slot) flushedSince(ctx context.Context, started time.Time) (flushed pglogrepl.LSN, err error) {
+// flushedSince returns how far the primary has flushed its log, and how much of it the slot keeps. It fails if that is not the server which started then, or no longer keeps the log.
+func (s Slot) flushedSince(ctx context.Context, started time.Time) (flushed pglogrepl.LSN, keptBytes int64, err error) {
 	var same bool
 	err = s.Pool.QueryRow(ctx, `
 		SELECT pg_current_wal_flush_lsn()::text,
+		       coalesce((SELECT pg_current_wal_flush_lsn() - restart_lsn FROM pg_replication_slots WHERE slot_name = $1), 0)::int8,
 		       pg_postmaster_start_time() = $2 AND EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1 AND wal_status <> 'lost')`,
-		s.Name, started).Scan(&flushed, &same)
+		s.Name, started).Scan(&flushed, &keptBytes, &same)
 	if err == nil && !same {
 		err = errOtherPrimary
 	}
-	return flushed, err
+	return flushed, keptBytes, err
 }

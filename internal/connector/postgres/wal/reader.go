@@ -130,7 +130,7 @@ func (r *Reader) rewind(ctx context.Context) error {
 	if err := context.Cause(old.term); err != nil {
 		return err
 	}
-	if _, err := old.source.Slot.flushedSince(ctx, old.primaryStarted); err != nil {
+	if _, _, err := old.source.Slot.flushedSince(ctx, old.primaryStarted); err != nil {
 		return err
 	}
 	log, err := open(ctx, old.source, r.request)

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -139,6 +140,20 @@ func (t *tap) replayed(ctx context.Context) (place pglogrepl.LSN, err error) {
 		return err
 	})
 	return place, err
+}
+
+// holds returns how far the slot is confirmed, and its catalog_xmin.
+func (t *tap) holds(ctx context.Context) (confirmed pglogrepl.LSN, xmin string, err error) {
+	err = t.ask(ctx, func(ctx context.Context, witness *pgconn.PgConn) error {
+		results, err := witness.Exec(ctx, fmt.Sprintf("SELECT confirmed_flush_lsn, catalog_xmin FROM pg_replication_slots WHERE slot_name = '%s'", t.slot)).ReadAll()
+		if err != nil || len(results[0].Rows) == 0 {
+			return cmp.Or(err, errors.New("its slot is gone"))
+		}
+		xmin = string(results[0].Rows[0][1])
+		confirmed, err = pglogrepl.ParseLSN(string(results[0].Rows[0][0]))
+		return err
+	})
+	return confirmed, xmin, err
 }
 
 // close may be called while the slot's connection is streaming.
