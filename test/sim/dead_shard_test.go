@@ -63,3 +63,41 @@ func TestOneReaderGoesOnForTheShardsThatAnswer(t *testing.T) {
 		})
 	}
 }
+
+func TestTheCopyGoesOnBesideAShardThatIsDeadOrFrozen(t *testing.T) {
+	for name, stop := range map[string]func(*operator, func(message) bool){
+		"dead": func(o *operator, calls func(message) bool) { o.failing(calls, errReset) }, "frozen": (*operator).hanging,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := settings{workers: 1, options: map[side.Role]memside.Options{side.Source: {Role: side.Source, ChunkRows: 1}, side.Target: {Role: side.Target, Shards: 2}}}
+			w := playScript(t, 1, s, func(o *operator) {
+				o.sleep(10 * time.Second)
+				var loading atomic.Bool
+				stop(o, func(m message) bool {
+					loading.CompareAndSwap(false, m.method == "Load")
+					return loading.Load() && m.to == string(side.Target) && (m.detail == "0" || strings.HasPrefix(m.detail, "0 ") || strings.HasPrefix(m.detail, "lane 0.0 "))
+				})
+				o.start()
+				o.insist("begin to load", loading.Load)
+				o.sleep(time.Minute)
+				var lateLoad atomic.Pointer[string]
+				o.ambush.Store(new(func(m message) {
+					if m.method == "Load" && strings.HasPrefix(m.detail, "1 ") {
+						lateLoad.Store(&m.detail)
+					}
+				}))
+				o.refuse.Store(nil)
+				o.insist("get ready", o.tend)
+				if late := lateLoad.Load(); late != nil {
+					o.violate("no progress", "the healthy shard had to wait for the load %q", *late)
+				}
+				o.settle()
+				o.end()
+			})
+			if w.violation != "" {
+				t.Errorf("%s\n%s", strings.Join(w.story, "\n"), w.violation)
+			}
+		})
+	}
+}

@@ -136,6 +136,14 @@ type Task struct {
 	// Node, counting from 1, stores most of the range, which had about Bytes when it was cut.
 	Node  int   `json:"node,omitempty"`
 	Bytes int64 `json:"bytes,omitempty"`
+	// Parts, if set, are those of a Debt that the task pays. It loads no other.
+	Parts []int `json:"parts,omitempty"`
+}
+
+// Debt is a range that a copy has passed without loading all of its rows into some parts of the target, as side.Layout.PartOf numbers them.
+type Debt struct {
+	Range side.Range `json:"range"`
+	Parts []int      `json:"parts"`
 }
 
 // Name is what the operator calls the task.

@@ -27,6 +27,8 @@ type Copier struct {
 	Target side.Side
 	Job    plan.Job
 	Table  *record.Table
+	// Parts is that of the plan.Task.
+	Parts  []int
 	Window *Window
 	Hold   Holder
 	Accuse plan.Accuser
@@ -66,13 +68,13 @@ func (c Copier) shares(ctx context.Context, rows []side.Entry, high side.Positio
 			continue
 		}
 		shard := layout.ShardOf(c.Target.LaneOf(c.Table, entries[0].Key))
-		if !c.Job.HasShard(shard) {
+		if !c.Job.HasShard(shard) || !c.loads(part) {
 			continue
 		}
 		if len(entries) < of {
 			detach(entries)
 		}
-		shares = append(shares, Share{Bytes: bytesOf(entries), Do: func() (tally plan.Tally, err error) {
+		do := func(ctx context.Context) (tally plan.Tally, err error) {
 			hold := func() error { return plan.Blame(c.Hold.AwaitPart(ctx, part, c.Job.Generation, high), false, shard) }
 			err = turn(ctx, part, hold, func() error {
 				n, err := c.load(ctx, side.Load{Shard: shard, Generation: c.Job.ID, Table: c.Table, Entries: entries, Moved: c.Moved})
@@ -80,7 +82,8 @@ func (c Copier) shares(ctx context.Context, rows []side.Entry, high side.Positio
 				return plan.Blame(err, false, shard)
 			})
 			return tally, err
-		}})
+		}
+		shares = append(shares, Share{Bytes: bytesOf(entries), Do: func() (plan.Tally, error) { return c.unlessSilent(ctx, part, high, do) }})
 	}
 	return shares
 }

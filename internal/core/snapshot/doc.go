@@ -5,7 +5,8 @@
 // which hides the wait for the high watermark. Its progress moves only past
 // chunks that are done along with all before them. A Divider splits a chunk into
 // shares, each of which gives its room back as it ends. So a slow shard holds only
-// its own rows, and a sweep's suspects only their keys.
+// its own rows, and a sweep's suspects only their keys. A copy passes over a shard that stays silent while
+// another goes on, and owes it those ranges. Each such plan.Debt becomes a task, which reads its range again for that shard.
 //
 // # The copy
 //

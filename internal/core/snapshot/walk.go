@@ -42,6 +42,8 @@ type Progress struct {
 	Rest side.Range
 	Shed []side.Range
 	Done bool
+	// Owed is what a copy has left out before Rest.
+	Owed []plan.Debt
 	// Waiting says that nothing is left to read, and that the work under way holds hardly any rows.
 	Waiting bool
 }
@@ -59,6 +61,8 @@ type Walk struct {
 	mu       sync.Mutex
 	progress Progress
 	shed     bool
+	// sinceDebt counts the chunks since the last that was owed.
+	sinceDebt int
 }
 
 // NewWalk returns a walk that has yet to start, and will have up to so many chunks in flight.
@@ -93,9 +97,11 @@ func (w *Walk) takeShed() bool {
 // stride is one move of a walk's progress. It counts once done is closed.
 type stride struct {
 	Progress
-	done chan struct{}
-	// mu guards Tally among the chunk's shares.
-	mu sync.Mutex
+	done    chan struct{}
+	covered side.Range
+	// mu guards Tally among the chunk's shares, and the parts that they have passed over.
+	mu     sync.Mutex
+	passed []int
 }
 
 // RunDivided scans what remains, in chunks as request describes them, and does the shares of each. A share gives its room back as it ends,
@@ -126,7 +132,7 @@ func (w *Walk) run(ctx context.Context, reader side.Scanner, request side.ScanRe
 			if err != nil {
 				return err
 			}
-			request.Range, last = next.Rest, next.Done
+			request.Range, last, next.covered = next.Rest, next.Done, chunk.Covered
 			group.Go(func() error {
 				shares, err := divide(ctx, chunk)
 				if err == nil {
@@ -235,7 +241,7 @@ func (s *stride) start(group *errgroup.Group, room *semaphore.Weighted, shares [
 		unshared -= weight
 		group.Go(func() error {
 			tally, err := share.Do()
-			if err != nil {
+			if err != nil && !s.owes(err) {
 				return err
 			}
 			s.mu.Lock()
@@ -263,6 +269,7 @@ func (w *Walk) record(ctx context.Context, strides <-chan *stride) error {
 		w.progress.Tally.Add(s.Tally)
 		w.progress.Rest, w.progress.Done = s.Rest, s.Done
 		w.progress.Shed = append(w.progress.Shed, s.Shed...)
+		w.owe(s)
 		w.mu.Unlock()
 	}
 	return nil

@@ -47,6 +47,9 @@ type Window struct {
 	// trailing counts those that are held before their turn.
 	trailing atomic.Int64
 	horizons horizons
+	// silences has an entry for each part, and witness picks the one that is asked whether it goes on.
+	silences []silence
+	witness  atomic.Uint32
 }
 
 // WaitsForReplay reports whether more of what is in flight waits for replay than for the target.
@@ -57,7 +60,7 @@ func (w *Window) WaitsForReplay() bool {
 
 // NewWindow returns the window of a worker with so many slots and cores, between sides with these layouts.
 func NewWindow(source, target side.Layout, slots, cores int) *Window {
-	w := &Window{scanBytes: scanBytes}
+	w := &Window{scanBytes: scanBytes, silences: make([]silence, target.AllParts())}
 	wanted := max(partBytes*target.Shards, transactionBytes*target.Parts)
 	if source.Nodes == 0 {
 		wanted = max(wanted, databaseChunkBytes)

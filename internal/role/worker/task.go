@@ -79,7 +79,7 @@ func (w *worker) work(claim *task) func(context.Context) error {
 		request.Finite = true      // Replay brings every row that comes after the low watermark.
 		request.Writers = true
 		divide = snapshot.Copier{
-			Target: direction.Standby, Job: job, Table: table, Window: w.scope.window, Hold: w.scope.tracker, Accuse: checker.Accuse,
+			Target: direction.Standby, Job: job, Table: table, Parts: t.Parts, Window: w.scope.window, Hold: w.scope.tracker, Accuse: checker.Accuse,
 			Moved: func() { claim.stored.Store(true) },
 		}.Divide
 	case t.Kind == plan.SweepRange && direction.ComparesRanges():
@@ -135,7 +135,7 @@ func (t *task) report() api.TaskReport {
 	t.reported = progress
 	return api.TaskReport{
 		ID: t.order.Task.ID, Claim: t.order.Claim, Run: t.run, Fault: t.fault.Swap(nil), Limit: t.limit(),
-		Tally: progress.Tally, Rest: progress.Rest, Shed: progress.Shed, Done: progress.Done, Waiting: progress.Waiting, Health: t.health(moved),
+		Tally: progress.Tally, Rest: progress.Rest, Shed: progress.Shed, Owed: progress.Owed, Done: progress.Done, Waiting: progress.Waiting, Health: t.health(moved),
 	}
 }
 

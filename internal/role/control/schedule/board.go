@@ -54,8 +54,8 @@ type Board struct {
 	feeds    map[plan.Feed]*feed
 	released map[stream]side.Position
 	front    *plan.Front
-	// queue has the tasks of jobs, and repeats those of the repeated sweep.
-	queue, repeats queue
+	// queue has the tasks of jobs, and repeats those of the repeated sweep. debts has those with Parts, which come last.
+	queue, repeats, debts queue
 	// suspended has the tasks whose turn has come while their table was in one of the suspensions.
 	suspensions []*[]string
 	suspended   []*task

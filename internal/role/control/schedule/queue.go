@@ -19,10 +19,10 @@ type line struct {
 }
 
 func (q *queue) push(t *task, first bool) {
-	for len(q.lines) <= t.Node {
+	for len(q.lines) <= t.line() {
 		q.lines = append(q.lines, line{})
 	}
-	l, place := &q.lines[t.Node], 0
+	l, place := &q.lines[t.line()], 0
 	if !first {
 		place = len(l.tasks)
 	}
@@ -64,7 +64,7 @@ func joined(tasks map[uint64]*task) map[uint64]*task {
 	length := 0
 	for _, id := range slices.Sorted(maps.Keys(tasks)) {
 		t := tasks[id]
-		waiting := t.Node > 0 && t.Claim == 0
+		waiting := t.Node > 0 && t.Claim == 0 && len(t.Parts)+len(t.Owed) == 0
 		if waiting && length > 0 && length < joinedTasks && t.follows(run) {
 			run.Range.To, run.Node, run.Bytes = t.Range.To, 0, run.Bytes+t.Bytes
 			length++

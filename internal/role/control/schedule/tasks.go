@@ -27,6 +27,8 @@ type task struct {
 	Run   uint64     `json:"run,omitempty"`
 	Tally plan.Tally `json:"tally,omitzero"`
 	Shed  int        `json:"shed,omitempty"`
+	// Owed is what that run has left out before Range. It becomes tasks when the run has ended.
+	Owed []plan.Debt `json:"owed,omitempty"`
 
 	owner     *worker
 	shedAsked int
@@ -73,6 +75,8 @@ func (b *Board) add(t plan.Task) {
 func (b *Board) queueOf(t *task) *queue {
 	if t.Job == repeated {
 		return &b.repeats
+	} else if len(t.Parts) > 0 {
+		return &b.debts
 	}
 	return &b.queue
 }
@@ -116,7 +120,7 @@ func (b *Board) SuspendCopy(tables []string) (resume func()) {
 		defer b.mu.Unlock()
 		b.suspensions = slices.DeleteFunc(b.suspensions, func(s *[]string) bool { return s == &tables })
 		for _, t := range b.suspended {
-			b.queue.push(t, true)
+			b.queueOf(t).push(t, true)
 		}
 		b.suspended = nil
 	}
@@ -205,13 +209,16 @@ func (b *Board) takeTaskReports(w *worker, reports []api.TaskReport) (faults []F
 		if t.owner == nil {
 			t.giveTo(w)
 		}
-		b.table(t.Table).count(t, r.Tally)
+		if len(t.Parts) == 0 { // The first reading has counted a debt's rows.
+			b.table(t.Table).count(t, r.Tally)
+		}
 		b.copyWaits.note(r.Limit)
 		for _, part := range r.Shed[t.Shed:] {
-			b.add(plan.Task{Job: t.Job, Kind: t.Kind, Table: t.Table, Side: t.Side, Range: part, Low: t.Low, Node: t.Node})
+			b.add(plan.Task{Job: t.Job, Kind: t.Kind, Table: t.Table, Side: t.Side, Range: part, Low: t.Low, Node: t.Node, Parts: t.Parts})
 		}
-		t.Range, t.Tally, t.Shed, t.waiting = r.Rest, r.Tally, len(r.Shed), r.Waiting
+		t.Range, t.Owed, t.Tally, t.Shed, t.waiting = r.Rest, r.Owed, r.Tally, len(r.Shed), r.Waiting
 		if r.Done {
+			b.queueDebts(t)
 			b.remove(t)
 		}
 		if r.Fault != nil {
@@ -223,14 +230,17 @@ func (b *Board) takeTaskReports(w *worker, reports []api.TaskReport) (faults []F
 
 // next takes a queued task that is still wanted and has no worker.
 func (b *Board) next() *task {
-	queue := &b.queue
-	if !b.resting() && b.repeats.count > 0 && (b.queue.count == 0 || b.lastClaim%2 == 0) {
-		queue = &b.repeats
+	queue, scans := &b.queue, b.scans
+	if queue.count == 0 {
+		queue, scans = &b.debts, b.payments
+	}
+	if !b.resting() && b.repeats.count > 0 && (queue.count == 0 || b.lastClaim%2 == 0) {
+		queue, scans = &b.repeats, b.scans
 	}
 	if queue.count == 0 {
 		return nil
 	}
-	running, most := b.scans()
+	running, most := scans()
 	for queue.count > 0 {
 		if t := queue.pop(running, most); t != nil && b.suspends(t) {
 			b.suspended = append(b.suspended, t)
@@ -289,6 +299,7 @@ func (b *Board) taskOrders(w *worker) []api.TaskOrder {
 		if t == nil {
 			break
 		}
+		b.queueDebts(t)
 		b.lastClaim++
 		t.Claim, t.Run, t.Tally, t.Shed, t.shedAsked = b.lastClaim, 0, plan.Tally{}, 0, 0
 		t.giveTo(w)
