@@ -60,6 +60,11 @@ func Operations(ctx context.Context, admin *mongo.Database, local bool, filter b
 	return list(ctx, admin, Doc("localOps", local, "idleSessions", !local, "truncateOps", true), filter)
 }
 
+// RoutedTransactions lists the latest transaction of each of a router's sessions, though it may have ended. It asks no shard.
+func RoutedTransactions(ctx context.Context, admin *mongo.Database, filter bson.D) ([]Operation, error) {
+	return list(ctx, admin, Doc("localOps", true, "idleSessions", true, "truncateOps", true), filter)
+}
+
 // Commands is Operations for a filter that looks into commands. It costs the servers more, since they otherwise cut a large one down to a text.
 func Commands(ctx context.Context, admin *mongo.Database, local bool, filter bson.D) ([]Operation, error) {
 	return list(ctx, admin, Doc("localOps", local, "idleSessions", !local, "truncateOps", false), filter)

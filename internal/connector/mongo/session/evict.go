@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
@@ -45,6 +47,10 @@ type progress struct {
 // server's own count of idle time cannot: it is a total, and it also runs while
 // another shard works. So this compares one listing with the next.
 type watch struct {
+	// routers are asked while the shards' listing does not come, and evicting says that EvictAside is at work.
+	routers  []*mongo.Client
+	evicting atomic.Bool
+
 	mu   sync.Mutex
 	seen map[transactionID]progress
 }
@@ -82,8 +88,9 @@ func (p *Pool) Open() bson.D {
 // for this long. That is always safe, since they then fail.
 func (p *Pool) Evict(ctx context.Context, patience time.Duration) error {
 	asked := time.Now()
+	stop := p.evictByRouters(ctx)
 	ops, err := call.Operations(ctx, p.admin, false, p.Open())
-	if err != nil {
+	if stop(); err != nil {
 		return err
 	}
 	answered := time.Now()

@@ -34,17 +34,17 @@ func (p *Pool) supersede(ctx context.Context, sessions bson.A) error {
 	ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)
 	defer cancel()
 	return call.InParallel(ctx, sessions, func(ctx context.Context, session any) error {
-		other := session.(bson.D)[0].Value.(bson.Binary)
+		other := idOf(session)
 		if !slices.ContainsFunc(prepared, func(op call.Operation) bool { return op.Session.ID.Equal(other) }) {
-			p.failOn(ctx, other.Data)
+			p.failOn(ctx, p.client, other.Data)
 		}
 		return nil
 	})
 }
 
 // failOn starts a transaction on another's session. Only a listing shows whether it reached every shard.
-func (p *Pool) failOn(ctx context.Context, other []byte) {
-	borrowed, err := p.client.StartSession()
+func (p *Pool) failOn(ctx context.Context, client *mongo.Client, other []byte) {
+	borrowed, err := client.StartSession()
 	if err != nil {
 		return
 	}
@@ -53,7 +53,7 @@ func (p *Pool) failOn(ctx context.Context, other []byte) {
 	own := [idBytes]byte(id)
 	defer copy(id, own[:])
 	copy(id, other)
-	_ = p.everywhere.Database().RunCommand(mongo.NewSessionContext(ctx, borrowed), call.Doc(
+	_ = client.Database(p.everywhere.Database().Name()).RunCommand(mongo.NewSessionContext(ctx, borrowed), call.Doc(
 		"find", p.everywhere.Name(), "hint", call.NoIndex, "txnNumber", beyondReach+time.Now().UnixMicro(), "startTransaction", true, "autocommit", false))
 }
 

@@ -138,6 +138,9 @@ func OpenBeside(ctx context.Context, config side.Config, name string) (*Store, e
 		}
 	}
 	s.Sessions = session.NewPool(widest, s.Sharded())
+	for _, router := range s.Routers {
+		s.Sessions.KnowRouter(router.Admin.Client())
+	}
 	return s, nil
 }
 

@@ -55,7 +55,7 @@ func (s *Store) Transact(ctx context.Context, p session.Purpose, work func(ctx c
 			}
 		}
 		if attempt >= conflictsBeforeEvicting && time.Since(evicted) > session.EvictInterval {
-			_ = s.Sessions.Evict(ctx, AbandonedAfter) // if this fails, so does the next try
+			s.Sessions.EvictAside(ctx)
 			evicted = time.Now()
 		}
 		attempt++
