@@ -1,17 +1,13 @@
 package realdb
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
-	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -90,13 +86,15 @@ func TestReplayGoesOnBesideAShardThatIsFrozenOrDead(t *testing.T) {
 	m.cli.Must("pause")
 	m.awaitTrue("NOT bool_or(active) FROM pg_replication_slots")
 	m.cli.Must("resume")
-	m.sql("UPDATE page SET round = 0 WHERE id < 20")
-	var stood error
-	if !retry.Within(5*time.Second, func() bool { return m.count("page", bson.M{"_id": onOther["page"][0]["_id"], "round": 0}) == 1 }) {
-		stood = errors.New("the healthy shard has not got the write")
-	}
-	knownbug.Expect(t, "replay cannot begin while a shard is down", "has not got the write", stood)
+	replicate(onOther)
 	m.ok(home.Members[0].Start(t.Context()))
+	m.settle()
+
+	other.Members[0].Kill()
+	m.killWorkers()
+	m.startWorkers()
+	replicate(atHome)
+	m.ok(other.Members[0].Start(t.Context()))
 	m.settle()
 	m.wantNoneSetAside()
 	m.prove()

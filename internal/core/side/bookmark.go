@@ -19,6 +19,12 @@ type Bookmarker interface {
 	ReadKept(ctx context.Context, read func() error) (Positions, error)
 }
 
+// Booter is a Bookmarker whose log cannot go back while its server runs.
+type Booter interface {
+	// Boot names that run. It is never 0, and is another after any restart or failover.
+	Boot(ctx context.Context) (int64, error)
+}
+
 // ReadKept is Bookmarker.ReadKept for any side. Scans and lookups that have a watermark need none.
 func (s Side) ReadKept(ctx context.Context, read func() error) error {
 	if s.As.Bookmarker == nil {

@@ -2,7 +2,6 @@ package worker
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -46,6 +45,8 @@ type feed struct {
 	// edge is the latest order's.
 	edge        atomic.Pointer[side.Position]
 	earlierEdge side.Position
+	// vetted is that of bookmark.Evidence.
+	vetted atomic.Int64
 
 	mu          sync.Mutex
 	checkpoints []plan.Checkpoint
@@ -75,6 +76,7 @@ func (w *worker) obeyFeeds(ctx context.Context, orders []api.FeedOrder) {
 			f.reached, f.outlast = f.slowest(), f.outlaster(ctx, w)
 			f.rereads.Pacer, f.rereads.Spent = &w.pacer, w.spend
 			f.edge.Store(order.Edge)
+			f.vetted.Store(order.Vetted)
 			f.start(ctx, w, f.id.Name(f.state.Live), f.run)
 		}
 		f.edge.Store(order.Edge)
@@ -102,7 +104,7 @@ func (w *worker) settleFeeds(state *plan.State) {
 }
 
 // outlaster lets the lanes of one part fail while the others go on. The feed is not cut
-// off meanwhile, since they try again by themselves, and no new feed could begin without them.
+// off meanwhile, since they try again by themselves, and a new feed would begin at the slowest of them.
 func (f *feed) outlaster(ctx context.Context, w *worker) replay.Outlaster {
 	direction := f.scope.checker.Direction
 	lanes, layout := direction.Lanes(f.id), direction.Standby.Layout()
@@ -180,15 +182,14 @@ func (f *feed) open(ctx context.Context, from side.Side, request side.LogRequest
 	if f.id.Watch || from.As.Bookmarker == nil {
 		return from.OpenLog(ctx, request)
 	}
-	stored, applied, err := bookmark.Farthest(ctx, f.scope.checker.Direction.Standby, f.id.Stream, f.state.OldestCursors())
-	if err != nil { // it is not the live side's, and must not be blamed on it
-		return nil, fmt.Errorf("read replay's positions on the closed side: %s", err.Error())
-	}
-	request.Farthest = func(context.Context) (side.Position, error) { return stored, nil }
 	f.mu.Lock()
-	applied = max(applied, bookmark.Applied(f.checkpoints), f.state.Bookmark)
+	known := bookmark.Evidence{Since: f.state.OldestCursors(), Applied: max(bookmark.Applied(f.checkpoints), f.state.Bookmark), Vetted: f.vetted.Load()}
 	f.mu.Unlock()
-	return bookmark.Open(ctx, from, request, stored, applied)
+	log, vetted, err := bookmark.OpenForReplay(ctx, f.scope.checker.Direction, request, known)
+	if err == nil {
+		f.vetted.Store(vetted)
+	}
+	return log, err
 }
 
 // prepare sets up a try from where the last one came to.
@@ -321,7 +322,7 @@ func (f *feed) report() api.FeedReport {
 	f.proof.Reach(plan.LeastProven(f.checkpoints))
 	report := api.FeedReport{Feed: f.id, Lanes: slices.Clone(f.checkpoints), Lag: f.lag.Age(), SpoolLag: f.near.Age(), ProofAge: f.proof.Age(), Fault: f.fault.Swap(nil), Held: f.held.Swap(false)}
 	reached, idle := f.reached, report.ProofAge != nil && f.overdue(*report.ProofAge) < troubleTime && !f.failedWithin(failureMemory)
-	f.reached = f.slowest()
+	f.reached, report.Vetted = f.slowest(), f.vetted.Load()
 	report.Reread = rereadReport(f.rereads.Look())
 	report.Health = f.health(f.reached != reached || idle || report.Held)
 	return report
