@@ -81,13 +81,15 @@ func (l *lane) attend(ctx context.Context, m *meeting, batch segment) error {
 	if err != nil {
 		return err
 	}
-	return l.replay(ctx, batch, false, func(ctx context.Context, writes []side.Change) (refused []side.Rejection, err error) {
+	shared := false
+	err = l.replay(ctx, batch, false, func(ctx context.Context, writes []side.Change) (refused []side.Rejection, err error) {
 		owed := l.owedRows()
 		if err = errCollided; len(owed) == 0 {
-			refused, err = l.commitAlone(ctx, l.alone(), writes, m.goal)
+			refused, err = l.commitAlone(ctx, l.dividing(batch), writes, m.goal)
 		}
 		switch {
 		case errors.Is(err, errCollided):
+			shared = true
 			if err := m.finish(ctx, l.feed, share{l, owed, writes, l.owesMore}); err != nil {
 				return nil, err
 			}
@@ -97,8 +99,47 @@ func (l *lane) attend(ctx context.Context, m *meeting, batch segment) error {
 		case err != nil:
 			return nil, err
 		}
-		return refused, m.finish(ctx, l.feed)
+		return refused, m.leave(ctx, l.feed)
 	})
+	if !tooMuch(err) {
+		return err
+	} else if err = l.commitApart(ctx, batch); err != nil || shared {
+		return err
+	}
+	return m.leave(ctx, l.feed)
+}
+
+func tooMuch(err error) bool { return errors.Is(err, side.ErrTooLarge) || errors.Is(err, errWithdrawn) }
+
+// dividing is the lane alone, with a batch that it may yet cut.
+func (l *lane) dividing(batch segment) party {
+	by := l.alone()
+	by.divisible = batch.bytes > leastBytes && batch.divisible()
+	return by
+}
+
+// commitApart commits what is too much for one commit of a meeting, in as many pieces as it takes. The other
+// lanes cannot join those short of the goal. So a row that collides there is put on record, and repaired.
+func (l *lane) commitApart(ctx context.Context, batch segment) error {
+	err := l.replay(ctx, batch, false, func(ctx context.Context, writes []side.Change) ([]side.Rejection, error) {
+		return l.dividing(batch).commitWithout(ctx, writes, batch.through, func(rows []side.Rejection) error { return l.feed.giveUp(ctx, rows) })
+	})
+	if !tooMuch(err) || !batch.divisible() {
+		return err
+	}
+	head, tail := batch.within((batch.bytes + 1) / 2)
+	if err := l.commitApart(ctx, head); err != nil {
+		return err
+	}
+	return l.commitApart(ctx, tail)
+}
+
+// leave is finish for a lane that has reached the goal alone.
+func (m *meeting) leave(ctx context.Context, f *Feed) error {
+	if err := m.finish(ctx, f); !errors.Is(err, side.ErrTooLarge) {
+		return err
+	}
+	return nil
 }
 
 func (m *meeting) arrive(ctx context.Context, reach side.Position) error {
@@ -128,7 +169,7 @@ func (m *meeting) finish(ctx context.Context, f *Feed, own ...share) error {
 		m.err = m.commit(ctx, f)
 	}
 	if m.err == nil {
-		m.err = m.part.widen(ctx, m.goal)
+		m.err = f.widen(ctx, m.part, m.goal)
 	}
 	m.part.contention.met(len(m.part.lanes))
 	m.part.meeting.Store(nil)
@@ -158,7 +199,7 @@ func (m *meeting) commit(ctx context.Context, f *Feed) error {
 			}
 			return accuse(rows)
 		})
-		if !errors.Is(err, errCollided) {
+		if !errors.Is(err, errCollided) && !errors.Is(err, side.ErrTooLarge) {
 			return err
 		}
 	}

@@ -26,19 +26,15 @@ func (l *lane) withinVersions(batch segment) (head, tail segment) {
 	return batch, segment{}
 }
 
-// shedVersions commits the start of a lane's share of a meeting, until the rest fits one commit. The other lanes cannot
-// join it short of the goal. So a row that collides there is put on record, and repaired.
+// shedVersions commits the start of a lane's share of a meeting, until the rest fits one commit.
 func (l *lane) shedVersions(ctx context.Context, batch segment) (rest segment, _ error) {
 	for {
 		head, tail := l.withinVersions(batch)
 		if len(tail.changes) == 0 {
 			return batch, nil
+		} else if err := l.commitApart(ctx, head); err != nil {
+			return tail, err
 		}
-		err := l.replay(ctx, head, false, func(ctx context.Context, writes []side.Change) ([]side.Rejection, error) {
-			return l.alone().commitWithout(ctx, writes, head.through, func(rows []side.Rejection) error { return l.feed.giveUp(ctx, rows) })
-		})
-		if batch = tail; err != nil {
-			return batch, err
-		}
+		batch = tail
 	}
 }

@@ -1,7 +1,6 @@
 package replay
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -28,6 +27,8 @@ const (
 	leastLoad = 128 << 10
 	// A table is widened if it has at least one in busyShare of that lane's load.
 	busyShare = 8
+	// A part that has widened it waits up to widenTime for the others, so that one new feed serves them all.
+	widenTime = 5 * time.Second
 )
 
 // ErrWidened ends a feed whose lanes now have other keys. That is no failure, and a feed from its Cursors goes on.
@@ -77,10 +78,8 @@ func (f *Feed) watchLoads(ctx context.Context) error {
 			busy, told := f.busyTables(last.part, late >= patientLooks)
 			if !told {
 				continue
-			} else if len(busy) > 0 {
-				last.part.busy.Store(&busy)
-				last.part.call()
 			}
+			f.askToWiden(busy)
 		} else if late > 1 {
 			continue
 		}
@@ -92,7 +91,7 @@ func (f *Feed) watchLoads(ctx context.Context) error {
 }
 
 // busyTables returns the quiet tables that overload one lane of a part, unless too little has been written to tell.
-func (f *Feed) busyTables(p *part, lasting bool) (busy []string, told bool) {
+func (f *Feed) busyTables(p *part, lasting bool) (busy []*record.Table, told bool) {
 	var heaviest map[*record.Table]int
 	var most, all int
 	for _, l := range p.lanes {
@@ -110,15 +109,38 @@ func (f *Feed) busyTables(p *part, lasting bool) (busy []string, told bool) {
 	}
 	for t, weight := range heaviest {
 		if _, quiet := f.Direction.Quiet()[t.Name]; quiet && !t.EveryVersion && !p.wide.Has(t.Name) && weight*busyShare >= most {
-			busy = append(busy, t.Name)
+			busy = append(busy, t)
 		}
 	}
 	return busy, true
 }
 
+// askToWiden calls a meeting in each part that has lately written to one of the tables.
+func (f *Feed) askToWiden(tables []*record.Table) {
+	var asked []*part
+	for _, p := range f.parts {
+		var busy []string
+		for _, l := range p.lanes {
+			written, _ := l.load.read()
+			for _, t := range tables {
+				if written[t] > 0 && !p.wide.Has(t.Name) && !slices.Contains(busy, t.Name) {
+					busy = append(busy, t.Name)
+				}
+			}
+		}
+		if len(busy) > 0 {
+			p.busy.Store(&busy)
+			asked = append(asked, p)
+		}
+	}
+	for _, p := range asked {
+		p.call()
+	}
+}
+
 // widen lists the part's busy tables on all its cursors, if its lanes, which stand still, are at one position.
-func (p *part) widen(ctx context.Context, at side.Position) error {
-	busy := p.busy.Swap(nil)
+func (f *Feed) widen(ctx context.Context, p *part, at side.Position) error {
+	busy := p.busy.Load()
 	if busy == nil || slices.ContainsFunc(p.lanes, func(l *lane) bool { return l.cursor.Position != at }) {
 		return nil
 	}
@@ -130,12 +152,18 @@ func (p *part) widen(ctx context.Context, at side.Position) error {
 		l.passing = nil // the meeting has committed those
 	}
 	err := by.commit(ctx, nil, at)
-	if errors.Is(err, side.ErrBlocked) { // by notes, which their own lane must settle first
+	if p.busy.Store(nil); errors.Is(err, side.ErrBlocked) { // by notes, which their own lane must settle first
 		return nil
-	} else if err == nil {
-		slog.InfoContext(ctx, "tables that were quiet at the start hold replay back, and are given more lanes", "tables", *busy, "lanes", len(p.lanes))
+	} else if err != nil {
+		return err
 	}
-	return cmp.Or(err, ErrWidened)
+	slog.InfoContext(ctx, "tables that were quiet at the start hold replay back, and are given more lanes", "tables", *busy, "lanes", len(p.lanes))
+	ctx, cancel := context.WithTimeout(ctx, widenTime)
+	defer cancel()
+	_ = retry.Until(ctx, func() (bool, error) { // a part that is late is asked again by the next feed
+		return !slices.ContainsFunc(f.parts, func(p *part) bool { return p.busy.Load() != nil }), nil
+	})
+	return ErrWidened
 }
 
 // found has the next feed deal a part's keys as its stored cursors do.
