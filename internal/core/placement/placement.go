@@ -7,7 +7,7 @@
 // the id holds the shard key.
 //
 // Only lanes bear on correctness, and stored cursors rest on them: for a given
-// side.Placement they must never change. A shard is a guess at where MongoDB
+// side.Placement they must never change, but as a cursor's side.Wide says. A shard is a guess at where MongoDB
 // keeps the document. A wrong one makes a transaction span two shards.
 //
 // The lanes of the shards come first, in order, and then the home lanes. Home is

@@ -6,7 +6,7 @@
 // all that has queued, coalesces it, and commits it together with its cursor.
 // The receiving side takes a batch only if it starts from the stored cursor, so
 // it does not matter how many processes believe that they own a lane.
-// Lanes wait for each other only when their rows collide on a unique value: see meeting.
+// Lanes wait for each other only when their rows collide on a unique value, or to give a table that has turned busy more of them: see meeting.
 // A shard that is slow or down delays no other's lanes: see part, spill and Outlaster.
 //
 // # The size of a batch

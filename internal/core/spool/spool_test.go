@@ -416,3 +416,39 @@ func TestWhateverFailsTheSourceIsLeftWithWholeTransactions(t *testing.T) {
 		})
 	}
 }
+
+// Only the lane that has the key since its table was widened is behind.
+func TestDrainGoesByTheLanesOfAWidenedTable(t *testing.T) {
+	tell(t, memside.Options{}, func(s *story) {
+		wide, id := side.Wide("").With(s.Table.Name), int64(0)
+		lanes := func() (side.Lane, int) {
+			placed := s.LaneOf(s.Table, s.Key(id))
+			return placed, wide.Lane(s.Standby.Layout(), placed.Index, s.Table, s.Key(id))
+		}
+		for placed, now := lanes(); placed.Index == now; placed, now = lanes() {
+			id++
+		}
+		placed, now := lanes()
+		for lane, from := range s.StartCursors(0, 1, s.Start) {
+			batch := side.Batch{Lane: lane, From: from, To: from}
+			batch.To.Wide = wide
+			s.Must(s.Standby.Apply(t.Context(), batch))
+		}
+		s.source.Intercept(func(ctx context.Context, call memside.Call, deliver func(context.Context) error) error {
+			if b, ok := call.Request.(side.Batch); ok && len(b.With) == 0 && b.Lane == (side.Lane{Stream: placed.Stream, Index: now}) {
+				return errors.New("the lane is stuck")
+			}
+			return deliver(ctx)
+		})
+		stop := s.replay(0, 1)
+		s.pay(1, id)
+		stop()
+		s.want(memtest.NoRow, id)
+		s.drain()
+		s.want(1, id)
+		cursors, err := s.Standby.Cursors(t.Context(), 0)
+		if s.Must(err); cursors[placed].Wide != wide {
+			t.Errorf("the drain has left the cursor %+v", cursors[placed])
+		}
+	})
+}

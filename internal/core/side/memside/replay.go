@@ -14,7 +14,8 @@ func (c *conn) LaneOf(t *record.Table, key record.Key) int {
 	if c.store.options.UniqueIndexes && c.config.Placement.OneLane(t, t.HasUniqueIndex()) {
 		return 0
 	} else if turn, quiet := c.config.Placement.Quiet[t.Name]; quiet {
-		return turn % c.store.options.Lanes
+		first, count := c.Layout().LanesBeside(record.PartOf(t.Slot(key), c.store.options.Lanes))
+		return first + turn%count
 	}
 	return record.PartOf(t.Slot(key), c.store.options.Lanes)
 }
