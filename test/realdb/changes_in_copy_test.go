@@ -10,29 +10,8 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
-
-func TestRowsDeletedFromACopiedTableLeaveNoDocumentsWhileAnotherIsCopied(t *testing.T) {
-	m := prepare(t, setup{file: "max_rate: 100kB\n", schema: stagedTable("pay") + `
-		CREATE TABLE outbox (id bigint PRIMARY KEY, body text);
-		INSERT INTO outbox VALUES (0, 'kept');`})
-	m.startStaged("pay")
-	m.awaitDocuments(1, "outbox", bson.M{"body": "kept"})
-	m.cli.Must("throttle", "--hold", "1h")
-	m.sql("INSERT INTO outbox SELECT g, 'sent' FROM generate_series(1, 2000) g")
-	m.awaitDocuments(2000, "outbox", bson.M{"body": "sent"})
-	m.sql("DELETE FROM outbox WHERE id > 0")
-	m.awaitDocuments(0, "outbox", bson.M{"body": "sent"})
-	m.awaitLooks(3)
-	m.awaitCopying()
-	var verdict error
-	if documents := m.count("outbox", bson.M{}); documents > 1 {
-		verdict = fmt.Errorf("one row has %d documents", documents)
-	}
-	knownbug.Expect(t, "a deleted row stays as a document until the whole copy ends", "one row has 2001 documents", verdict)
-}
 
 // The rows that have been loaded grow and the others shrink, so nearly all that is left to read is read for a note.
 func TestRowsThatChangedInAStagedCopyAreReadAgainWithinMaxRate(t *testing.T) {

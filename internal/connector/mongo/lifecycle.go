@@ -280,7 +280,7 @@ func (s *Side) cleanUp(ctx context.Context, st *store.State) error {
 	if err := s.Barrier(ctx, access.Grace); err != nil {
 		return err
 	}
-	if err := s.DropAllStaging(ctx); err != nil { // a lane may have noted keys since the first time
+	if err := s.DropAllStaging(ctx); err != nil { // a leader may have staged a table since the first time
 		return err
 	}
 	if err := s.Unblock(ctx, st); err != nil {
@@ -319,7 +319,7 @@ func (s *Side) cleanUp(ctx context.Context, st *store.State) error {
 
 // tidy removes the markers, the post-image setting, and what no live collection's indexes need of some collections' validators.
 func (s *Side) tidy(ctx context.Context, live bool, validated map[string]*store.Collection) error {
-	admit := func(v *store.View) error {
+	admit := func(_ *record.Table, v *store.View) error {
 		if v.Migration != s.Config.Migration {
 			return store.ErrOtherMigration
 		}
@@ -329,13 +329,9 @@ func (s *Side) tidy(ctx context.Context, live bool, validated map[string]*store.
 	if err != nil {
 		return err
 	}
-	if err := store.InParallel(ctx, s.Config.Tables, func(ctx context.Context, t *record.Table) error {
-		if shape.Placeholder(catalog[t.Collection]) {
-			return nil
-		}
-		// With no tickets left, another call has done all this.
-		return store.IgnoringErr(s.RemoveMarks(ctx, s.CollectionOf(t), admit), side.ErrNotPrepared)
-	}); err != nil {
+	tables := slices.DeleteFunc(slices.Clone(s.Config.Tables), func(t *record.Table) bool { return shape.Placeholder(catalog[t.Collection]) })
+	// With no tickets left, another call has done all this.
+	if err := store.IgnoringErr(s.RemoveMarks(ctx, tables, admit), side.ErrNotPrepared); err != nil {
 		return err
 	}
 	level := map[bool]store.Vigilance{true: store.RefusesSpellings, false: store.RefusesNothing}[live]
@@ -348,6 +344,9 @@ func (s *Side) removeControl(ctx context.Context, live bool) error {
 		_, err := s.Control.DeleteMany(ctx, store.Doc("_id", store.Under(s.Config.Migration+"/")))
 		if err == nil {
 			err = s.DropClaims(ctx, live)
+		}
+		if err == nil && s.Config.Placement.Shards > 0 {
+			err = s.DB.Collection(s.NotesName()).Drop(ctx)
 		}
 		if err == nil && !live {
 			err = s.dropUnfinishedCounters(ctx)

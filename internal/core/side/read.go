@@ -72,6 +72,8 @@ type ScanRequest struct {
 
 // Chunk is a run of a table's rows. The reader may keep it.
 type Chunk struct {
+	// Round is set by a copy, for its Load.
+	Round   uint64
 	Entries []Entry
 	// Sums says that each entry has its row's sum in place of the row.
 	Sums bool

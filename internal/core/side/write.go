@@ -131,7 +131,7 @@ type GateStep uint8
 // The steps, in order. Their numbers are stored.
 const (
 	// GateWiped removes the table's rows, markers, stubs and unique indexes.
-	// Replay goes on meanwhile, and a late wipe removes nothing.
+	// Replay goes on meanwhile, and a late wipe removes nothing. Until GateOpen, Apply may pass over the table's changes.
 	GateWiped GateStep = iota + 1
 	// GateOpen takes loads, and has replay leave markers.
 	GateOpen
@@ -157,8 +157,10 @@ func (g Gate) Compare(h Gate) int {
 type Load struct {
 	Shard      int
 	Generation uint64
-	Table      *record.Table
-	Entries    []Entry
+	// Round is that of a Pruner in which the rows were read.
+	Round   uint64
+	Table   *record.Table
+	Entries []Entry
 	// Moved, if set, may be called from any goroutine when some of the rows have been stored. It tells a slow load from a stuck one.
 	Moved func()
 }

@@ -183,18 +183,23 @@ func (b *Bulk) Patch(c *Collection, key record.Key, row record.Row) {
 	})
 }
 
-// Mark stores a marker, or a stub if there is a partial row.
-func (b *Bulk) Mark(c *Collection, key record.Key, partial record.Row) {
+// Mark stores a marker of a round, or a stub if there is a partial row.
+func (b *Bulk) Mark(c *Collection, key record.Key, partial record.Row, round int64) {
 	b.write(c, key, true, func(dst []byte) ([]byte, error) {
 		start, dst := bsoncore.AppendDocumentStart(dst)
 		dst, err := c.Codec.AppendID(dst, key)
 		if err != nil {
 			return nil, err
 		}
-		if partial == nil {
-			return endDocument(bsoncore.AppendBooleanElement(dst, MarkField, true), start)
+		switch {
+		case partial != nil:
+			dst = appendStub(dst, c.Table, partial)
+		case round > 0:
+			dst = bsoncore.AppendInt64Element(dst, MarkField, round)
+		default:
+			dst = bsoncore.AppendBooleanElement(dst, MarkField, true)
 		}
-		return endDocument(appendStub(dst, c.Table, partial), start)
+		return endDocument(dst, start)
 	})
 }
 

@@ -5,13 +5,14 @@ import (
 	"context"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/record"
 )
 
-// MarkField follows the _id of a marker or a stub.
+// MarkField follows the _id of a marker or a stub. A marker has its round there, or true for round 0.
 const MarkField = mapping.ReservedPrefix
 
 // TwinProblem is the problem of a key that several documents have.
@@ -55,4 +56,28 @@ func (c *Collection) Holdings(ctx context.Context, keys []record.Key) (map[strin
 		}
 		held[string(key)] = h
 	})
+}
+
+// AnyMark matches a marker or a stub.
+var AnyMark = call.Doc(MarkField, call.Doc("$exists", true))
+
+// MarkersBefore matches the markers of the rounds before one, which is at least 1.
+func MarkersBefore(round int64) bson.D {
+	return call.Doc("$or", bson.A{call.Doc(MarkField, true), call.Doc(MarkField, call.Doc("$lt", round))})
+}
+
+// DeleteWhere removes what the keys hold, if it matches a filter.
+func (c *Collection) DeleteWhere(ctx context.Context, keys []record.Key, where bson.D) error {
+	for len(keys) > 0 {
+		list, _, foreign, rest := c.listIDs(keys)
+		filter, among := append(withIDIn(list), where...), options.DeleteMany()
+		if keys = rest; c.Route != "" && !foreign {
+			filter = append(filter, call.Doc(c.Route, call.Doc("$in", c.routes(list)))...)
+			among.SetHint(IDOnly)
+		}
+		if _, err := c.DeleteMany(ctx, filter, among); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -88,7 +88,7 @@ func (s *Receiver) ApplyUnder(outside context.Context, batch side.Batch, vacate 
 			if noted = notes; err != nil {
 				return err
 			}
-			plan := replayPlan{side: s, gates: v.Gates, held: map[*store.Collection]map[string]documents.Holding{}, marked: map[*store.Collection][]record.Key{}}
+			plan := replayPlan{side: s, gates: v.Gates, markings: v.Markings, held: map[*store.Collection]map[string]documents.Holding{}, marked: marked{}}
 			plan.writes.AnyOrder = !slices.ContainsFunc(batch.Changes, func(c side.Change) bool { return keepsLogOrder(c.Table) })
 			plan.writes.Hopeful = hopeful
 			if err := plan.send(ctx, changes, vacate); errors.Is(err, documents.ErrHopeFailed) {
@@ -103,7 +103,7 @@ func (s *Receiver) ApplyUnder(outside context.Context, batch side.Batch, vacate 
 			if err := s.listDue(ctx, v, batch); err != nil {
 				return err
 			}
-			return s.listMarks(ctx, plan.marked)
+			return s.listMarks(ctx, v, batch.Lane, plan.marked)
 		},
 	})
 	if err == nil {
@@ -112,8 +112,8 @@ func (s *Receiver) ApplyUnder(outside context.Context, batch side.Batch, vacate 
 	return err
 }
 
-// outsideWipes leaves out the changes that a wipe under way would remove. The copy that follows it has them.
-// A table that may be staged stays empty until its gate opens, since its landing could take a row away again.
+// outsideWipes leaves out the changes of the tables whose copy has yet to begin, and will have them.
+// One that may be staged must stay empty until then, since its landing could take a row away again. An earlier release did not keep it listed.
 func (s *Receiver) outsideWipes(v *store.View, changes []side.Change) []side.Change {
 	wiping := map[string]bool{}
 	for _, name := range v.Wiping {
@@ -146,13 +146,14 @@ func (s *Receiver) gatedTables(changes []side.Change) []*record.Table {
 
 // replayPlan turns changes into writes.
 type replayPlan struct {
-	side  *Receiver
-	gates map[string]store.Gate
+	side     *Receiver
+	gates    map[string]store.Gate
+	markings map[string]store.Marking
 	// held follows, through the batch, the keys that a partial row may find
 	// empty or marked. It has no entry for a table that has no such keys.
 	held   map[*store.Collection]map[string]documents.Holding
 	writes documents.Bulk
-	marked map[*store.Collection][]record.Key
+	marked marked
 }
 
 func (p *replayPlan) send(ctx context.Context, changes []side.Change, vacate func(*store.Collection) bool) error {
@@ -242,8 +243,11 @@ func (p *replayPlan) put(c *store.Collection, change side.Change) {
 }
 
 func (p *replayPlan) mark(c *store.Collection, key record.Key, partial record.Row) {
-	p.writes.Mark(c.Collection, key, partial)
-	p.marked[c] = append(p.marked[c], key)
+	p.writes.Mark(c.Collection, key, partial, p.markings[c.Table.Name].Round)
+	// A stub stays listed until its gate closes.
+	if kind := (markKind{c.Table, partial != nil}); !kind.stubs || p.held[c][string(key)].Stub == nil {
+		p.marked[kind] = append(p.marked[kind], key)
+	}
 	if held := p.held[c]; held != nil {
 		held[string(key)] = documents.Holding{Marked: true, Stub: partial}
 	}

@@ -32,9 +32,7 @@ func (s *Receiver) EndCutOffCopies(ctx context.Context, tables ...*record.Table)
 	if len(tables) == 0 {
 		return nil
 	}
-	err = store.InParallel(ctx, tables, func(ctx context.Context, t *record.Table) error {
-		return s.RemoveMarks(ctx, s.CollectionOf(t), hasServed)
-	})
+	err = s.RemoveMarks(ctx, tables, func(_ *record.Table, v *store.View) error { return hasServed(v) })
 	if err == nil {
 		_, err = s.WithTicket(ctx, store.Ticketed{Admit: hasServed, Work: func(ctx context.Context) error { return s.cleanGates(ctx, record.Names(tables)) }})
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
@@ -17,7 +18,7 @@ import (
 func (s *Receiver) MoveGates(ctx context.Context, _ int, tables []*record.Table, to side.Gate) error {
 	started := store.Gate{Generation: int64(to.Generation), Step: to.Step}
 	if to.Step == side.GateOpen {
-		if err := s.stage(ctx, s.mayBeStaged(tables), started.Generation); err != nil {
+		if err := s.readyToOpen(ctx, tables, started.Generation); err != nil {
 			return err
 		}
 	}
@@ -45,6 +46,11 @@ func (s *Receiver) MoveGates(ctx context.Context, _ int, tables []*record.Table,
 				return err
 			}
 		}
+		if to.Step == side.GateClean {
+			if err := s.RemoveMarks(ctx, tables, s.admitIn(started.Generation)); err != nil {
+				return err
+			}
+		}
 		return store.InParallel(ctx, tables, func(ctx context.Context, t *record.Table) error {
 			err := s.doStep(ctx, s.CollectionOf(t), started)
 			if halt, ok := errors.AsType[*side.MigrationError](err); ok && halt.Table != "" {
@@ -60,11 +66,37 @@ func (s *Receiver) MoveGates(ctx context.Context, _ int, tables []*record.Table,
 	}
 	done := started
 	done.Done = true
-	if _, err = s.setGates(ctx, tables, done); err != nil || to.Step != side.GateClean {
+	if _, err = s.setGates(ctx, tables, done); err != nil || to.Step < side.GateClosed {
 		return err
 	}
 	// Lanes keep their view until a barrier, and would go on taking the care that only a copy needs.
-	return s.Barrier(ctx, store.AbandonedAfter)
+	if err := s.Barrier(ctx, store.AbandonedAfter); err != nil || to.Step == side.GateClean {
+		return err
+	}
+	// Should this be cut off, the next step does the rest.
+	return s.Unblocked(ctx, store.AbandonedAfter, func() error { return s.RemoveMarks(ctx, tables, s.admitIn(started.Generation)) })
+}
+
+// readyToOpen makes the collections that replay and the loads will need, if any of the tables has yet to open.
+func (s *Receiver) readyToOpen(ctx context.Context, tables []*record.Table, generation int64) error {
+	v, err := s.ViewOf(ctx, store.Scope{Tables: tables})
+	if err != nil {
+		return err
+	}
+	open := side.Gate{Generation: uint64(generation), Step: side.GateOpen}
+	if !slices.ContainsFunc(tables, func(t *record.Table) bool { return short(v.Gates[t.Name], open) }) {
+		return nil
+	}
+	if err := s.shaper.CreateNotes(ctx); err != nil {
+		return err
+	}
+	return s.stage(ctx, s.mayBeStaged(tables), generation)
+}
+
+// short reports whether a gate has yet to finish a step.
+func short(g store.Gate, of side.Gate) bool {
+	order := g.At().Compare(of)
+	return order < 0 || order == 0 && !g.Done
 }
 
 // setGates stores the gate for the tables that have yet to finish its step, and returns them.
@@ -79,11 +111,10 @@ func (s *Receiver) setGates(ctx context.Context, tables []*record.Table, to stor
 			moved, stored = nil, v.Gates
 			for _, t := range tables {
 				g := v.Gates[t.Name]
-				order := g.At().Compare(to.At())
-				if order > 0 || order == 0 && g.Done {
+				if !short(g, to.At()) {
 					continue
 				}
-				if order < 0 && to.Step != side.GateWiped && g != (store.Gate{Generation: to.Generation, Step: to.Step - 1, Done: true}) {
+				if g.At() != to.At() && to.Step != side.GateWiped && g != (store.Gate{Generation: to.Generation, Step: to.Step - 1, Done: true}) {
 					return fmt.Errorf("the gate of table %q: %w", t.Name, side.ErrLostData)
 				}
 				moved = append(moved, t)
@@ -92,8 +123,10 @@ func (s *Receiver) setGates(ctx context.Context, tables []*record.Table, to stor
 		},
 		Work: func(ctx context.Context) (err error) {
 			writes := s.gateWrites(moved, stored, to)
-			if len(writes) > 0 && to.Step == side.GateWiped {
-				writes = append(writes, s.shaper.NoteWiping(record.Names(moved), to.Done))
+			// The copy that follows has all that replay passes over, but for the versions in between.
+			listed := slices.DeleteFunc(slices.Clone(moved), func(t *record.Table) bool { return to.Done && !t.EveryVersion })
+			if len(listed) > 0 && to.Step <= side.GateOpen {
+				writes = append(writes, s.shaper.NoteWiping(record.Names(listed), to.Done || to.Step == side.GateOpen))
 			}
 			if len(writes) > 0 {
 				_, err = s.Control.BulkWrite(ctx, writes)
@@ -118,13 +151,18 @@ func (s *Receiver) gateWrites(tables []*record.Table, stored map[string]store.Ga
 		}{s.ID("gate", t.Name), to}))
 	}
 	if len(ids) > 0 {
-		writes = append(writes, mongo.NewUpdateManyModel().SetFilter(store.Doc("_id", store.Doc("$in", ids))).SetUpdate(store.Doc("$set", to)))
+		fields := store.Doc("generation", to.Generation, "step", to.Step, "done", to.Done)
+		if to.Step == side.GateWiped {
+			fields = append(fields, store.Doc(store.RoundField, int64(0), store.BesideField, false)...)
+		} else if to.Step == side.GateOpen && stored[tables[0].Name].Step == side.GateWiped {
+			fields = append(fields, store.Doc(store.BesideField, true)...)
+		}
+		writes = append(writes, mongo.NewUpdateManyModel().SetFilter(store.Doc("_id", store.Doc("$in", ids))).SetUpdate(store.Doc("$set", fields)))
 	}
 	return writes
 }
 
 func (s *Receiver) doStep(ctx context.Context, c *store.Collection, step store.Gate) error {
-	admit := s.shaper.AdmitStep(c, step)
 	switch step.Step {
 	case side.GateWiped:
 		if err := s.shaper.DropUniqueIndexes(ctx, c, func(generation int64) bool { return generation < step.Generation }); err != nil {
@@ -136,11 +174,8 @@ func (s *Receiver) doStep(ctx context.Context, c *store.Collection, step store.G
 		if err := s.shaper.DropShardIndex(ctx, c); err != nil {
 			return err
 		}
-		return s.Wipe(ctx, c, admit)
+		return s.Wipe(ctx, c, s.shaper.AdmitStep(c, step))
 	case side.GateClean:
-		if err := s.RemoveMarks(ctx, c, admit); err != nil {
-			return err
-		}
 		return s.shaper.BuildIndexesOf(ctx, c, step)
 	default:
 		return nil

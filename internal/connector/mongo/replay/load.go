@@ -41,7 +41,7 @@ type part struct {
 
 // Load stores the rows whose keys replay has not written.
 func (s *Receiver) Load(ctx context.Context, load side.Load) (int, error) {
-	l := &loader{side: s, collection: s.CollectionOf(load.Table), moved: load.Moved, open: side.Gate{Generation: load.Generation, Step: side.GateOpen}}
+	l := &loader{side: s, collection: s.CollectionOf(load.Table), moved: load.Moved, round: load.Round, open: side.Gate{Generation: load.Generation, Step: side.GateOpen}}
 	ctx, err := l.aim(ctx)
 	if err != nil {
 		return 0, err
@@ -108,6 +108,7 @@ type loader struct {
 	side       *Receiver
 	collection *store.Collection
 	open       side.Gate
+	round      uint64
 	moved      func()
 	discarded  atomic.Int64
 	// into is the table's own collection, unless staging is set.
@@ -139,6 +140,8 @@ func (l *loader) admitAny(v *store.View) error {
 		return side.ErrGateClosed
 	} else if order < 0 || !g.Done {
 		return side.ErrLostData
+	} else if int64(l.round) < v.Markings[l.collection.Table.Name].Round-1 {
+		return side.ErrStaleLoad
 	}
 	return nil
 }

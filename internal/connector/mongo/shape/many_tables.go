@@ -85,8 +85,8 @@ func (s *Shaper) PutOffSmall(ctx context.Context) ([]*record.Table, error) {
 	return others, err
 }
 
-// NoteWiping lists tables for replay to pass over, until their wipe is done. The
-// wipe would otherwise lose every conflict over a hot key, and never end.
+// NoteWiping lists tables for replay to pass over, or takes them off that list. A wipe
+// would otherwise lose every conflict over a hot key, and never end.
 func (s *Shaper) NoteWiping(tables []string, done bool) mongo.WriteModel {
 	update := store.Doc("$addToSet", store.Doc("tables", store.Doc("$each", tables)))
 	if done {

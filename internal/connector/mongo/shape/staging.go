@@ -51,11 +51,19 @@ func (s *Shaper) CreateStaging(ctx context.Context, tables []*record.Table, gene
 	return slices.DeleteFunc(staged, func(g store.Staging) bool { return g.Stage == 0 }), err
 }
 
+// CreateNotes makes the collection in which the lanes that have a shard keep their notes, and their lists of marked keys.
+func (s *Shaper) CreateNotes(ctx context.Context) error {
+	if s.Config.Placement.Shards == 0 {
+		return nil
+	}
+	return s.createCollection(ctx, s.NotesName(), store.Doc("place", "hashed"))
+}
+
 // readyForNotes makes and indexes the collections in which the lanes of some tables keep their notes.
 func (s *Shaper) readyForNotes(ctx context.Context, tables []*record.Table) error {
 	var shelves []string
 	if s.Config.Placement.Shards > 0 {
-		if err := s.createCollection(ctx, s.NotesName(), store.Doc("place", "hashed")); err != nil {
+		if err := s.CreateNotes(ctx); err != nil {
 			return err
 		}
 		shelves = append(shelves, s.NotesName())
@@ -271,15 +279,12 @@ func (s *Shaper) DropStagingBefore(ctx context.Context, tables []*record.Table, 
 	})
 }
 
-// DropAllStaging drops every staging collection of the migration, and its notes.
+// DropAllStaging drops every staging collection of the migration.
 func (s *Shaper) DropAllStaging(ctx context.Context) error {
 	if len(s.Config.Placement.Staged) == 0 {
 		return nil
 	}
-	if err := s.dropStaging(ctx, func(string) bool { return true }); err != nil {
-		return err
-	}
-	return s.Unblocked(ctx, store.AbandonedAfter, func() error { return s.DB.Collection(s.NotesName()).Drop(ctx) })
+	return s.dropStaging(ctx, func(string) bool { return true })
 }
 
 func (s *Shaper) dropStaging(ctx context.Context, unwanted func(label string) bool) error {

@@ -16,7 +16,9 @@ import (
 type View struct {
 	State
 	Gates map[string]Gate
-	// Wiping has every table whose wipe has begun and not ended.
+	// Markings has an entry for each of Gates.
+	Markings map[string]Marking
+	// Wiping has the tables that replay passes over: from the start of their wipe, as a rule until their gate opens.
 	Wiping []string
 	// Lockstep has the tables whose lanes may commit only together.
 	Lockstep []string
@@ -98,7 +100,11 @@ func (s *Store) AddTo(v *View, raw bson.Raw) error {
 	} else if id != StateID {
 		var g Gate
 		err := bson.Unmarshal(raw, &g)
-		v.Gates[id[len(s.ID("gate", "")):]] = g
+		table := id[len(s.ID("gate", "")):]
+		if v.Markings == nil {
+			v.Markings = map[string]Marking{}
+		}
+		v.Gates[table], v.Markings[table] = g, markingOf(raw)
 		return err
 	}
 	if format, _ := raw.Lookup("format").AsInt64OK(); format != FormatVersion {

@@ -29,6 +29,7 @@ const (
 	awaitingTransactions = "it waits for the transactions that were open on the live side when it began; commit or end them, and it goes on by itself"
 	awaitingRanges       = "it waits for the databases to measure the tables; see that both are up, and it goes on by itself"
 	awaitingCatalog      = "every row is copied, and it waits for the source to describe the tables; see that it is up, and it goes on by itself"
+	awaitingClose        = "every row is copied, and it waits for the target to shut out late loads and remove the markers of deleted rows; it goes on by itself if the target is up, with all its members"
 	awaitingIndexes      = "every row is copied, and it waits for the target to build the indexes; it goes on by itself if the target is up, with all its members"
 	awaitingVerdicts     = "it waits for the keys that may differ to be checked; see the other blockers"
 )
@@ -42,8 +43,8 @@ func (r *Runner) gateTime() time.Duration {
 
 // copy wipes and loads a job's tables.
 func (r *Runner) copy(ctx context.Context, now schedule.Situation, job plan.Job, steps *duty.Steps) error {
-	first, later := r.openingOrder(now, job)
-	err := r.planTasks(ctx, now, job, later, func(ctx context.Context) error {
+	first, later := r.wipingOrder(now, job)
+	err := r.planTasks(ctx, now, job, func(ctx context.Context) error {
 		if job.ID > firstCopy {
 			if err := r.auditKeys(ctx, now, job, steps); err != nil {
 				return err
@@ -58,27 +59,31 @@ func (r *Runner) copy(ctx context.Context, now schedule.Situation, job plan.Job,
 			return err
 		}
 		steps.BeginLong(awaitingWipe, r.gateTime())
-		if err := moveGatesOf(ctx, now, job, first, side.GateWiped, side.GateOpen); err != nil {
+		if err := moveGatesOf(ctx, now, job, first, side.GateWiped); err != nil {
 			return err
 		}
-		if err := r.term.Decide(ctx, now, migration.CopyWiped{ID: job.ID}); err != nil {
-			return err
-		}
-		// Whatever replay applied without leaving markers is then in every chunk.
-		return settle(ctx, now, steps)
+		steps.Begin(awaitingRanges)
+		return r.term.Decide(ctx, now, migration.CopyWiped{ID: job.ID})
 	})
 	if err == nil {
 		err = r.term.NoteWipes(ctx)
 	}
 	if err == nil {
-		err = r.whileLanding(ctx, now, job, func(ctx context.Context) error {
-			if err := r.copyInBatches(ctx, now, job, later, steps); err != nil {
-				return err
-			}
-			steps.Delegate()
-			return r.awaitTasks(ctx, job)
-		})
+		err = r.load(ctx, now, job, later, steps)
 	}
+	if err == nil && len(job.LateEdits) > 0 { // The indexes are on the new fields, so they come after.
+		err = r.edit(ctx, now, job, steps)
+	}
+	if err != nil {
+		return err
+	}
+	steps.BeginLong(awaitingIndexes, r.gateTime())
+	return r.moveGates(ctx, now, job, side.GateClean)
+}
+
+// load ends with the gates of a copy closed.
+func (r *Runner) load(ctx context.Context, now schedule.Situation, job plan.Job, unwiped []*record.Table, steps *duty.Steps) error {
+	err := r.whileLanding(ctx, now, job, func(ctx context.Context) error { return r.loadInTurn(ctx, now, job, unwiped, steps) })
 	if err != nil {
 		return err
 	}
@@ -86,18 +91,12 @@ func (r *Runner) copy(ctx context.Context, now schedule.Situation, job plan.Job,
 	if err := schema.RequireCopyHolds(ctx, now, job); err != nil {
 		return err
 	}
-	if len(job.LateEdits) > 0 {
-		steps.BeginLong(awaitingEdits, r.gateTime())
-		if err := r.moveGates(ctx, now, job, side.GateClosed); err != nil {
-			return err
-		}
-		// The indexes are on the new fields, so they come after.
-		if err := r.edit(ctx, now, job, steps); err != nil {
-			return err
-		}
+	steps.BeginLong(awaitingLanding, r.gateTime())
+	if err := awaitRereads(ctx, now, r.term.TablesOf(now, job), steps.Delegate); err != nil {
+		return err
 	}
-	steps.BeginLong(awaitingIndexes, r.gateTime())
-	return r.moveGates(ctx, now, job, side.GateClosed, side.GateClean)
+	steps.BeginLong(awaitingClose, r.gateTime())
+	return r.moveGates(ctx, now, job, closing...)
 }
 
 // sweep compares a job's tables, and ends once its suspects have their verdicts.
@@ -111,7 +110,7 @@ func (r *Runner) sweep(ctx context.Context, now schedule.Situation, job plan.Job
 			return err
 		}
 	}
-	err := r.planTasks(ctx, now, job, nil, func(ctx context.Context) error {
+	err := r.planTasks(ctx, now, job, func(ctx context.Context) error {
 		if job.Damage != nil {
 			if err := integrity.Mend(ctx, now, job.Damage); err != nil {
 				return err
@@ -201,6 +200,8 @@ func moveGatesOf(ctx context.Context, now schedule.Situation, job plan.Job, tabl
 	loader := now.Direction.Standby.As.Loader
 	if loader == nil {
 		return errors.New("the closed side takes no copy")
+	} else if len(tables) == 0 {
+		return nil
 	}
 	return duty.EachShard(ctx, now.Direction.Standby, func(ctx context.Context, shard int) error {
 		if !job.HasShard(shard) {
@@ -216,8 +217,8 @@ func moveGatesOf(ctx context.Context, now schedule.Situation, job plan.Job, tabl
 }
 
 // planTasks queues a job's tasks once prepare has made way for them. They are
-// cut meanwhile, since every worker is waiting. Those of the later tables are held.
-func (r *Runner) planTasks(ctx context.Context, now schedule.Situation, job plan.Job, later []*record.Table, prepare func(context.Context) error) error {
+// cut meanwhile, since every worker is waiting. A copy's are held until their table's turn.
+func (r *Runner) planTasks(ctx context.Context, now schedule.Situation, job plan.Job, prepare func(context.Context) error) error {
 	if r.term.Board.Planned(job.ID) {
 		return nil
 	}
@@ -232,11 +233,14 @@ func (r *Runner) planTasks(ctx context.Context, now schedule.Situation, job plan
 	if err := prepare(ctx); err != nil {
 		return err
 	}
-	if cutting.Wait(); cutErr == nil {
+	if cutting.Wait(); job.Kind == plan.Copy {
+		for i := range tasks {
+			tasks[i].Held = true
+		}
+	} else if cutErr == nil {
 		cutErr = cut.SetLow(ctx, now.Sides.Source, tasks)
 	}
 	if cutErr == nil {
-		hold(tasks, later)
 		r.term.Board.Plan(job, sizes, tasks)
 		slog.Info("a job's tasks are queued", "job", job.ID, "kind", job.Kind, "tasks", len(tasks))
 	}

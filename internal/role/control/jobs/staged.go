@@ -11,7 +11,6 @@ import (
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
@@ -64,14 +63,13 @@ func (r *Runner) whileLanding(ctx context.Context, now schedule.Situation, job p
 
 // awaitRereads lands some tables that are loaded, and waits until the lanes have read their noted keys again.
 // The throttle decides how long that takes, and the workers tell how it goes.
-func (r *Runner) awaitRereads(ctx context.Context, now schedule.Situation, tables []*record.Table, steps *duty.Steps) error {
+func awaitRereads(ctx context.Context, now schedule.Situation, tables []*record.Table, landed func()) error {
 	stager, staged := now.Direction.Standby.As.Arranger, stagedAmong(now, tables)
 	if len(staged) == 0 {
 		return nil
 	}
-	steps.BeginLong(awaitingLanding, r.gateTime())
 	err := stager.Land(ctx, staged)
-	for steps.Delegate(); err == nil && len(staged) > 0; {
+	for landed(); err == nil && len(staged) > 0; {
 		var due int64
 		began := time.Now()
 		if due, err = stager.NotesDue(ctx, staged[0]); due == 0 {
