@@ -38,7 +38,8 @@ A load of round *n* was thus read after every delete whose marker is from an ear
 A worker that wakes with an older chunk is refused, and reads it again. Stubs have no round, and stay until the gate closes. Each is listed once, so they are bounded by the table's rows.
 
 So that a slow copy is not refused for ever, a round lasts until its table has loaded a chunk, or for 10 minutes. A chunk ends early when its round does. Under `throttle --hold` the rounds go on.
-The board's rounds may be behind the target's after a change of leader. The next look sees that, and begins another.
+The board's rounds may be behind the target's after a change of leader. The next look sees that, and repeats the stored round.
+Our first build began another instead, so a round that kept failing would have left the tasks ever further behind, and refused.
 
 ## The lists
 

@@ -35,10 +35,15 @@ func (f *fixture) wantNoLists() {
 	}
 }
 
-func (f *fixture) nextRound(want uint64) {
+func (f *fixture) beginRound(round uint64) {
 	f.Helper()
-	rounds, err := f.open().NextRound(f.ctx, f.config.Tables, 1)
-	f.require(err == nil && rounds[f.table.Name] == want, "the rounds are %v, want %d: %v", rounds, want, err)
+	f.ok(f.open().BeginRounds(f.ctx, map[*record.Table]uint64{f.table: round}, 1))
+}
+
+func (f *fixture) wantRound(want side.Round) {
+	f.Helper()
+	rounds, err := f.side.Rounds(f.ctx, f.config.Tables, 1)
+	f.require(err == nil && rounds[f.table.Name] == want, "the rounds are %v, want %v: %v", rounds, want, err)
 }
 
 func (f *fixture) loadIn(by *Side, round uint64, rows ...record.Row) error {
@@ -56,21 +61,23 @@ func markersLastTwoRounds(t *testing.T, c *mongotest.Cluster) {
 	f.replay(append(f.deletes(5, 40), f.put(balanceOnly(50, 1)))...)
 	f.require(f.twoPhaseCommits() == commits, "a batch with a delete has left its shard")
 
-	f.nextRound(1)
+	f.beginRound(1)
 	f.ok(f.loadIn(sleeper, 0, source[:45]...))
 	f.wantMarks(36)
 	// One key gets a row again, and another a marker of the later round.
 	f.replay(f.put(account(6, 6, "back")), f.put(account(7, 7, "back")))
 	f.replay(f.delete(f.key(7)), f.put(balanceOnly(50, 2)))
-	f.nextRound(2)
+	for _, round := range []uint64{2, 2, 1} {
+		f.beginRound(round)
+	}
+	f.wantRound(side.Round{Number: 2, Marked: true})
 	f.wantMarks(2)
 	err := f.loadIn(sleeper, 0, source...)
 	f.require(errors.Is(err, side.ErrStaleLoad), "a load that is older than the markers gave %v", err)
 	f.ok(f.loadIn(sleeper, 1, account(7, 7, "back"), source[50]))
-	f.nextRound(3)
+	f.beginRound(3)
 	f.wantMarks(0)
-	rounds, err := f.side.Rounds(f.ctx, f.config.Tables, 1)
-	f.require(err == nil && rounds[f.table.Name] == side.Round{Number: 3}, "the rounds are %v: %v", rounds, err)
+	f.wantRound(side.Round{Number: 3})
 
 	f.replay(append(f.deletes(40, 45), f.put(balanceOnly(59, 1)))...)
 	f.moveGates(side.GateClosed).replay(f.deletes(1, 5)...)
@@ -84,8 +91,7 @@ func markersLastTwoRounds(t *testing.T, c *mongotest.Cluster) {
 	}
 	f.okay(f.side.Load(f.ctx, side.Load{Generation: 2, Table: f.table, Entries: f.loadOf(source...).Entries}))
 	f.replay(f.deletes(0, 9)...)
-	late, err := sleeper.NextRound(f.ctx, f.config.Tables, 1)
-	f.require(err == nil && len(late) == 0, "an earlier copy has begun the rounds %v: %v", late, err)
+	f.beginRound(4) // of the earlier copy
 	f.wantMarks(9)
 }
 
@@ -103,7 +109,7 @@ func markersOfAnEarlierReleaseGo(t *testing.T, c *mongotest.Cluster) {
 	f.okay(f.side.Control.InsertOne(f.ctx, bson.M{"_id": list, "keys": []byte(keys)}))
 	f.side = f.open()
 	f.replay(f.deletes(20, 40)...)
-	f.nextRound(1)
+	f.beginRound(1)
 	commits := f.twoPhaseCommits()
 	f.replay(f.deletes(40, 60)...)
 	f.require(f.twoPhaseCommits() == commits, "a batch with a delete has left its shard")

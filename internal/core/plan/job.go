@@ -129,6 +129,8 @@ type Task struct {
 	Range side.Range `json:"range"`
 	// Low, on the source, is its head once it had settled for the job. No chunk need hold a later commit.
 	Low side.Positions `json:"low,omitempty"`
+	// Round is that of a copy: see side.Pruner. Low goes with it.
+	Round uint64 `json:"round,omitempty"`
 	// Small says that the table is about one chunk, so that the task mostly waits.
 	Small bool `json:"small,omitempty"`
 	// Held says that no worker may have the task yet, since its table's gate is still to be opened.

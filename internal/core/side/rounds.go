@@ -18,9 +18,9 @@ var ErrStaleLoad = errors.New("the rows were read too long ago to be loaded")
 type Pruner interface {
 	// Rounds returns how each of the tables stands that leaves markers in this generation.
 	Rounds(ctx context.Context, tables []*record.Table, generation uint64) (map[string]Round, error)
-	// NextRound begins a round for each of the tables that leaves markers, and returns its number.
-	// From then on Load fails with ErrStaleLoad unless it names that round or the one before, and the markers of all earlier ones are gone.
-	NextRound(ctx context.Context, tables []*record.Table, generation uint64) (map[string]uint64, error)
+	// BeginRounds takes each of the tables that leaves markers into a round, unless it is in a later one. It may be repeated.
+	// From then on Load fails with ErrStaleLoad for the rounds before the previous one, and their markers are gone.
+	BeginRounds(ctx context.Context, rounds map[*record.Table]uint64, generation uint64) error
 }
 
 // Round is a table's present one.

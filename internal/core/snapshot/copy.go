@@ -34,6 +34,8 @@ type Copier struct {
 	Accuse plan.Accuser
 	// Moved is that of each side.Load.
 	Moved func()
+
+	round uint64
 }
 
 // Divide is a Divider. It holds each shard's part of the chunk until replay has
@@ -48,6 +50,7 @@ func (c Copier) Divide(ctx context.Context, chunk side.Chunk) ([]Share, error) {
 		return nil, private.Errorf("key %s of table %q cannot be read: %s", key, c.Table.Name, chunk.Entries[i].Problem)
 	}
 	high := chunk.High
+	c.round = chunk.Round
 	old, earlier, fresh := c.Window.horizons.byAge(chunk, high, c.Job.Generation)
 	return append(c.shares(ctx, old, earlier, len(chunk.Entries), c.Window.turn), c.shares(ctx, fresh, high, len(chunk.Entries), c.Window.laterTurn)...), nil
 }
@@ -77,7 +80,7 @@ func (c Copier) shares(ctx context.Context, rows []side.Entry, high side.Positio
 		do := func(ctx context.Context) (tally plan.Tally, err error) {
 			hold := func() error { return plan.Blame(c.Hold.AwaitPart(ctx, part, c.Job.Generation, high), false, shard) }
 			err = turn(ctx, part, hold, func() error {
-				n, err := c.load(ctx, side.Load{Shard: shard, Generation: c.Job.ID, Table: c.Table, Entries: entries, Moved: c.Moved})
+				n, err := c.load(ctx, side.Load{Shard: shard, Generation: c.Job.ID, Round: c.round, Table: c.Table, Entries: entries, Moved: c.Moved})
 				tally.Discarded = int64(n)
 				return plan.Blame(err, false, shard)
 			})
@@ -170,7 +173,7 @@ func persist(ctx context.Context, loader side.Loader, load side.Load) (discarded
 	giveUp := time.Now().Add(loadPatience)
 	err = retry.Until(ctx, func() (bool, error) {
 		discarded, err = loader.Load(ctx, load)
-		return err == nil || side.Classify(err) != side.Passing || errors.Is(err, side.ErrGateClosed) || time.Now().After(giveUp), err
+		return err == nil || side.Classify(err) != side.Passing || errors.Is(err, side.ErrGateClosed) || errors.Is(err, side.ErrStaleLoad) || time.Now().After(giveUp), err
 	})
 	return discarded, err
 }

@@ -57,6 +57,7 @@ type Walk struct {
 	ahead int
 	// scanBytes bounds one scan.
 	scanBytes int
+	round     atomic.Pointer[round]
 
 	mu       sync.Mutex
 	progress Progress
@@ -173,7 +174,7 @@ func (w *Walk) read(ctx context.Context, reader side.Scanner, request side.ScanR
 			request.Range, next.Shed = parts[0], parts[1:]
 		}
 	}
-	chunk.Covered, chunk.High = request.Range, side.Positions{}
+	chunk.Covered, chunk.High, chunk.Round = request.Range, side.Positions{}, w.inRound(&request)
 	room := scansFor(request.MaxBytes, w.scanBytes) * scanWeight
 	for request.MaxBytes = min(request.MaxBytes, w.scanBytes); ; request.Range = chunk.Rest {
 		part, err := reader.Scan(ctx, request)
@@ -190,7 +191,7 @@ func (w *Walk) read(ctx context.Context, reader side.Scanner, request side.ScanR
 		}
 		extend(&chunk, part, max(room, 0)/weight)
 		next.Tally.Bytes += int64(unpaid)
-		if room <= 0 || chunk.Last {
+		if room <= 0 || chunk.Last || w.inRound(&request) != chunk.Round { // A slow chunk would otherwise grow too old to be loaded.
 			break
 		}
 		if err := pace(ctx, unpaid); err != nil {

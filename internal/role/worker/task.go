@@ -3,6 +3,7 @@ package worker
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -45,7 +46,10 @@ func (w *worker) obeyTasks(ctx context.Context, orders []api.TaskOrder) {
 			t = &task{order: order, run: w.runs, window: w.scope.window, walk: w.scope.window.NewWalk(order.Task.Range)}
 			t.reported, t.walk.OnWaiting = t.walk.Progress(), w.news.Raise
 			w.tasks[order.Claim] = t
+			t.walk.SetRound(order.Task.Round, order.Task.Low)
 			t.start(ctx, w, order.Task.Name(), w.work(t))
+		} else if order.Task.Round != t.order.Task.Round {
+			t.walk.SetRound(order.Task.Round, order.Task.Low)
 		}
 		if order.Shed > t.order.Shed {
 			t.walk.Shed()
@@ -125,7 +129,13 @@ func (w *worker) work(claim *task) func(context.Context) error {
 				return err
 			}
 		}
-		return walk.RunDivided(ctx, reader, request, reader.pace, reader.yielding(divide))
+		// Rows that have waited too long, as under a hold, are read again. That is no failure.
+		for {
+			round := walk.Round()
+			if err := walk.RunDivided(ctx, reader, request, reader.pace, reader.yielding(divide)); !errors.Is(err, side.ErrStaleLoad) || walk.Round() == round {
+				return err
+			}
+		}
 	}
 }
 

@@ -4,6 +4,11 @@
 // A batch is first sent in the cheapest way, with new rows as inserts and, on a sharded cluster, updates in groups. If
 // MongoDB refuses one of those, the batch is sent again as upserts.
 //
+// # Markers
+//
+// A marker is a document with the key's _id and its round, which side.Pruner explains. Each batch lists its marked keys
+// on its own shard. The leader removes them by those lists, two rounds later or when the table's gate closes.
+//
 // # Staged tables
 //
 // A large table's rows go by plain inserts into a collection named _tidemark.staged.…, while its lanes only note the

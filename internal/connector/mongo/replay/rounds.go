@@ -2,11 +2,12 @@ package replay
 
 import (
 	"context"
+	"maps"
+	"path"
 	"slices"
-	"sync"
 
+	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
-	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -29,48 +30,53 @@ func (s *Receiver) Rounds(ctx context.Context, tables []*record.Table, generatio
 	if err != nil {
 		return nil, err
 	}
-	var mu sync.Mutex
-	rounds := map[string]side.Round{}
-	return rounds, store.InParallel(ctx, marking(v, tables, generation), func(ctx context.Context, t *record.Table) error {
+	var ranges bson.A
+	rounds, names := map[string]side.Round{}, map[string]string{}
+	for _, t := range marking(v, tables, generation) {
 		m := v.Markings[t.Name]
-		round := side.Round{Number: uint64(m.Round), Marked: !m.Beside}
-		for _, shelf := range s.shelves() {
-			err := shelf.FindOne(ctx, s.listsBefore(t, m.Round+1), options.FindOne().SetProjection(store.IDOnly)).Err()
-			if store.IgnoringErr(err, mongo.ErrNoDocuments) != nil {
-				return err
-			}
-			round.Marked = round.Marked || err == nil
+		rounds[t.Name], names[path.Base(s.listsOf(t))] = side.Round{Number: uint64(m.Round), Marked: !m.Beside}, t.Name
+		ranges = append(ranges, s.listsBefore(t, m.Round+1))
+	}
+	if len(ranges) == 0 {
+		return nil, nil
+	}
+	table := store.Doc("$arrayElemAt", bson.A{store.Doc("$split", bson.A{"$_id", "/"}), -2})
+	for _, shelf := range s.shelves() {
+		found, err := shelf.Aggregate(ctx, bson.A{store.Doc("$match", store.Doc("$or", ranges)), store.Doc("$group", store.Doc("_id", table))})
+		listed, err := store.All[markList](ctx, found, err)
+		if err != nil {
+			return nil, err
 		}
-		mu.Lock()
-		defer mu.Unlock()
-		rounds[t.Name] = round
-		return nil
-	})
+		for _, group := range listed {
+			rounds[names[group.ID]] = side.Round{Number: rounds[names[group.ID]].Number, Marked: true}
+		}
+	}
+	return rounds, nil
 }
 
-// NextRound implements side.Pruner. After its barrier no marker of an earlier round can be written, and no load that is too old can commit.
-func (s *Receiver) NextRound(ctx context.Context, tables []*record.Table, generation uint64) (map[string]uint64, error) {
+// BeginRounds implements side.Pruner. After its barrier no marker of an earlier round can be written, and no load that is too old can commit.
+func (s *Receiver) BeginRounds(ctx context.Context, rounds map[*record.Table]uint64, generation uint64) error {
 	if err := s.shaper.CreateNotes(ctx); err != nil { // An earlier release may have opened the gates.
-		return nil, err
+		return err
 	}
-	var rounds map[string]uint64
+	tables := slices.Collect(maps.Keys(rounds))
 	var before map[*record.Table]int64
+	var writes []mongo.WriteModel
 	_, err := s.WithTicket(ctx, store.Ticketed{
 		Scope: store.Scope{Tables: tables},
 		Admit: func(v *store.View) error {
-			rounds, before = map[string]uint64{}, map[*record.Table]int64{}
+			before, writes = map[*record.Table]int64{}, nil
 			for _, t := range marking(v, tables, generation) {
-				before[t] = v.Markings[t.Name].Round
-				rounds[t.Name] = uint64(before[t] + 1)
+				before[t] = int64(rounds[t]) - 1
+				writes = append(writes, mongo.NewUpdateOneModel().SetFilter(store.Doc("_id", s.ID("gate", t.Name))).
+					SetUpdate(store.Doc("$max", store.Doc(store.RoundField, int64(rounds[t])), "$set", store.Doc(store.BesideField, true))))
 			}
 			return v.StandingBy(s.Config.Migration)
 		},
-		Work: func(ctx context.Context) error {
-			ids := []string{}
-			for name := range rounds {
-				ids = append(ids, s.ID("gate", name))
+		Work: func(ctx context.Context) (err error) {
+			if len(writes) > 0 {
+				_, err = s.Control.BulkWrite(ctx, writes)
 			}
-			_, err := s.Control.UpdateMany(ctx, store.Doc("_id", store.Doc("$in", ids)), store.Doc("$inc", store.Doc(store.RoundField, int64(1)), "$set", store.Doc(store.BesideField, true)))
 			return err
 		},
 	})
@@ -78,10 +84,11 @@ func (s *Receiver) NextRound(ctx context.Context, tables []*record.Table, genera
 		err = s.Barrier(ctx, store.AbandonedAfter)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
+	maps.DeleteFunc(before, func(_ *record.Table, round int64) bool { return round < 1 })
 	// A later generation counts its rounds anew.
-	return rounds, s.removeMarks(ctx, before, s.admitIn(int64(generation)))
+	return s.removeMarks(ctx, before, s.admitIn(int64(generation)))
 }
 
 // admitIn admits work on the tables whose gates are of a generation.

@@ -7,12 +7,12 @@
 //
 //	state                      the format version, the fence and the users' own roles
 //	M/guard/…, M/stamp/        see package guard
-//	M/gate/TABLE               a table's gate
+//	M/gate/TABLE               a table's gate, and its Marking
 //	M/indexes/COLLECTION       the names of its indexes, once they have changed
 //	M/claims/TABLE             how far a table's claims are filled in and checked
-//	M/wiping/                  the tables that are being wiped, those in lockstep, and those that are staged
-//	M/marks/TABLE/RANDOM       the keys of the markers and stubs that one batch left
-//	M/notes/…                  the keys that a lane at home has noted; _tidemark.notes.M has those of the others
+//	M/wiping/                  the tables that replay passes over, those in lockstep, and those that are staged
+//	M/marks/TABLE/…            the keys of the markers or stubs that one batch of a lane at home has left
+//	M/notes/…                  the keys that such a lane has noted; _tidemark.notes.M has the notes and marks of the others
 //
 // # Concurrency
 //

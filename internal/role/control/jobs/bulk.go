@@ -69,7 +69,7 @@ func (r *Runner) copy(ctx context.Context, now schedule.Situation, job plan.Job,
 		err = r.term.NoteWipes(ctx)
 	}
 	if err == nil {
-		err = r.load(ctx, now, job, later, steps)
+		err = r.inRounds(ctx, now, job, func(ctx context.Context) error { return r.load(ctx, now, job, later, steps) })
 	}
 	if err == nil && len(job.LateEdits) > 0 { // The indexes are on the new fields, so they come after.
 		err = r.edit(ctx, now, job, steps)

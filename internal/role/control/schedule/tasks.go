@@ -87,23 +87,6 @@ func (b *Board) enqueue(t *task) {
 	}
 }
 
-// Admit queues the held tasks of some of a job's tables, with their low watermark.
-func (b *Board) Admit(job uint64, tables map[string]bool, low side.Positions) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	var held []*task
-	for _, t := range b.progress.Tasks {
-		if t.Held && t.Job == job && tables[t.Table] {
-			held = append(held, t)
-		}
-	}
-	slices.SortFunc(held, func(s, t *task) int { return cmp.Compare(s.ID, t.ID) })
-	for _, t := range held {
-		t.Held, t.Low = false, low
-		b.enqueue(t)
-	}
-}
-
 // SuspendCopy keeps the copy of some tables from the workers, until resume is called or the term ends.
 func (b *Board) SuspendCopy(tables []string) (resume func()) {
 	b.mu.Lock()
@@ -214,7 +197,7 @@ func (b *Board) takeTaskReports(w *worker, reports []api.TaskReport) (faults []F
 		}
 		b.copyWaits.note(r.Limit)
 		for _, part := range r.Shed[t.Shed:] {
-			b.add(plan.Task{Job: t.Job, Kind: t.Kind, Table: t.Table, Side: t.Side, Range: part, Low: t.Low, Node: t.Node, Parts: t.Parts})
+			b.add(plan.Task{Job: t.Job, Kind: t.Kind, Table: t.Table, Side: t.Side, Range: part, Low: t.Low, Round: t.Round, Node: t.Node, Parts: t.Parts})
 		}
 		t.Range, t.Owed, t.Tally, t.Shed, t.waiting = r.Rest, r.Owed, r.Tally, len(r.Shed), r.Waiting
 		if r.Done {
@@ -268,18 +251,21 @@ func (b *Board) scans() (running map[int]int, most int) {
 // taken counts the worker's tasks in tiny ones.
 func (w *worker) taken() (tiny int) {
 	for _, t := range w.tasks {
-		switch {
-		case t.waiting:
-			tiny++
-		case !t.Small:
-			tiny += tinyPerSlot
-		case t.Bytes > tinyBytes:
-			tiny += tinyPerSlot / smallPerSlot
-		default:
-			tiny++
-		}
+		tiny += t.weight()
 	}
 	return tiny
+}
+
+func (t *task) weight() int {
+	switch {
+	case t.waiting:
+		return 1
+	case !t.Small:
+		return tinyPerSlot
+	case t.Bytes > tinyBytes:
+		return tinyPerSlot / smallPerSlot
+	}
+	return 1
 }
 
 // room is how many more tiny tasks the worker can take.

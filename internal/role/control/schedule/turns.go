@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 // This file says when a table's turn in a copy comes, and when it is over.
@@ -28,7 +29,7 @@ func (b *Board) Due(job uint64, unready map[string]bool) (tables map[string]bool
 	}
 	count := func(t *task) {
 		if room > 0 {
-			room -= (&worker{tasks: map[uint64]*task{t.ID: t}}).taken()
+			room -= t.weight()
 		} else {
 			queued += max(t.Bytes, leastTaskBytes)
 		}
@@ -64,12 +65,25 @@ func (b *Board) held(job uint64) (held []*task) {
 	return held
 }
 
+// Admit queues the held tasks of some of a job's tables, with their low watermark.
+func (b *Board) Admit(job uint64, tables map[string]bool, low side.Positions) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, t := range b.held(job) {
+		if tables[t.Table] {
+			t.Held, t.Low = false, low
+			b.enqueue(t)
+		}
+	}
+}
+
 // Load is how the copy of a table stands while it has tasks.
 type Load struct {
 	// Held says that its turn has yet to come.
 	Held bool
-	// Rows counts what its tasks have loaded.
-	Rows int64
+	// Round is the earliest of its tasks, and Rows counts what they have loaded.
+	Round uint64
+	Rows  int64
 }
 
 // Loads returns the tables in which a job has tasks left. Only if it has been planned are the others done.
@@ -78,9 +92,20 @@ func (b *Board) Loads(job uint64) (loads map[string]Load, planned bool) {
 	defer b.mu.Unlock()
 	loads = map[string]Load{}
 	for _, t := range b.progress.Tasks {
-		if t.Job == job {
-			loads[t.Table] = Load{Held: t.Held, Rows: b.table(t.Table).Copy.Tally.Rows}
+		if other, known := loads[t.Table]; t.Job == job && (!known || t.Round < other.Round) {
+			loads[t.Table] = Load{Held: t.Held, Round: t.Round, Rows: b.table(t.Table).Copy.Tally.Rows}
 		}
 	}
 	return loads, b.progress.Planned[job] && b.State.Stage == plan.Running
+}
+
+// BeginRounds takes the tasks of some of a job's tables, running ones too, into a later round with its low watermark.
+func (b *Board) BeginRounds(job uint64, rounds map[string]uint64, low side.Positions) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, t := range b.progress.Tasks {
+		if round, begun := rounds[t.Table]; begun && t.Job == job {
+			t.Round, t.Low = round, low
+		}
+	}
 }

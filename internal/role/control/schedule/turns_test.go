@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/side/memside"
 	"github.com/tidemark/tidemark/internal/core/side/memside/memtest"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
@@ -46,6 +47,21 @@ func TestATableIsDueOnlyWhenItsTurnIsNear(t *testing.T) {
 		loads, planned := b.Loads(copyJob.ID)
 		if _, left := loads["t0"]; left || !planned || loads["t3"].Held || !loads["t4"].Held {
 			t.Errorf("the loads are %v", loads)
+		}
+	})
+}
+
+func TestARoundReachesARunningTaskAndWhatItSheds(t *testing.T) {
+	story(t, func(t *testing.T, b board) {
+		order, low := b.task("a"), side.Positions{0: side.EndOf(7)}
+		b.BeginRounds(copyJob.ID, map[string]uint64{order.Task.Table: 3}, low)
+		report := progressOf(order, 1, 10, "k")
+		report.Shed = []side.Range{{From: []byte("s")}}
+		running, shed := b.task("a", report), b.task("b")
+		for _, task := range []plan.Task{running.Task, shed.Task} {
+			if task.Round != 3 || task.Low[0] != low[0] || running.Claim != order.Claim {
+				t.Errorf("a task is in round %d, from %v", task.Round, task.Low)
+			}
 		}
 	})
 }
