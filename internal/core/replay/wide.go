@@ -19,14 +19,13 @@ import (
 // for as long as it runs, and ends when the cursors say otherwise. So nothing that a lane or its follower remembers outlasts a key's move.
 
 const (
-	// The lanes' loads are compared once the lag has been over lagLimit at so many looks in a row.
-	lagLimit, lookInterval, lateLooks = time.Second, time.Second, 2
-	// A new feed costs some lag, so at first a lane must carry firstExcess times what the others of its part do. From patientLooks on, leastExcess will do.
-	firstExcess, leastExcess, patientLooks = 2, 1.25, 10
-	// Less than leastLoad tells nothing. It is the weight of some hundreds of small rows.
+	// A new feed stops replay for a few seconds. So the lanes' loads are compared only after each lateLooks in a row at a lag of lagLimit or more.
+	lagLimit, lookInterval, lateLooks = time.Second, time.Second, 5
+	// Less than leastLoad in a lane tells nothing. It is the weight of some hundreds of small rows.
 	leastLoad = 128 << 10
-	// A table is widened if it has at least one in busyShare of that lane's load.
-	busyShare = 8
+	// A table is busy if it has twice a lane's share of the feed, as if that had at least fewestLanes. That is four times what is quiet at the start.
+	// Its lane must also carry twice what the others of its part do. Once the lag has lasted for patientLooks, half that share and 1.5 times will do.
+	fewestLanes, patientLooks = 32, 15
 	// A part that has widened it waits up to widenTime for the others, so that one new feed serves them all.
 	widenTime = 5 * time.Second
 )
@@ -72,7 +71,7 @@ func (f *Feed) watchLoads(ctx context.Context) error {
 	for late := 0; len(f.Direction.Quiet()) > 0 && retry.Sleep(ctx, lookInterval) == nil; {
 		if lag := f.Lag.Age(); lag != nil && *lag < lagLimit {
 			late = 0
-		} else if late++; late > lateLooks {
+		} else if late++; late > 1 && (late-1)%lateLooks == 0 {
 			cursors := f.Cursors()
 			last := slices.MinFunc(f.lanes, func(a, b *lane) int { return cursors[a.number].Position.Compare(cursors[b.number].Position) })
 			busy, told := f.busyTables(last.part, late >= patientLooks)
@@ -93,22 +92,29 @@ func (f *Feed) watchLoads(ctx context.Context) error {
 // busyTables returns the quiet tables that overload one lane of a part, unless too little has been written to tell.
 func (f *Feed) busyTables(p *part, lasting bool) (busy []*record.Table, told bool) {
 	var heaviest map[*record.Table]int
-	var most, all int
-	for _, l := range p.lanes {
+	var most, inPart, inFeed int
+	weights := map[*record.Table]int{}
+	for _, l := range f.lanes {
 		tables, total := l.load.read()
-		if all += total; total > most {
-			heaviest, most = tables, total
+		for t, weight := range tables {
+			weights[t] += weight
+		}
+		if inFeed += total; l.part == p {
+			if inPart += total; total > most {
+				heaviest, most = tables, total
+			}
 		}
 	}
-	excess := float64(firstExcess)
+	excess := 1.0
 	if lasting {
-		excess = leastExcess
+		excess = 0.5
 	}
-	if most < leastLoad || float64(most*(len(p.lanes)-1)) <= excess*float64(all-most) {
+	if most < leastLoad || float64(most*(len(p.lanes)-1)) <= (1+excess)*float64(inPart-most) {
 		return nil, most >= leastLoad
 	}
-	for t, weight := range heaviest {
-		if _, quiet := f.Direction.Quiet()[t.Name]; quiet && !t.EveryVersion && !p.wide.Has(t.Name) && weight*busyShare >= most {
+	for t := range heaviest {
+		_, quiet := f.Direction.Quiet()[t.Name]
+		if quiet && !t.EveryVersion && !p.wide.Has(t.Name) && float64(weights[t]*max(len(f.lanes), fewestLanes)) >= 2*excess*float64(inFeed) {
 			busy = append(busy, t)
 		}
 	}

@@ -3,6 +3,7 @@ package replay_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -15,14 +16,18 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side/memside/memtest"
 )
 
+func place(t *testing.T, p *memtest.Pair, quiet map[string]int, tables ...*record.Table) {
+	placed := &plan.Plan{Migration: "story", Tables: tables, Placement: side.Placement{ByKey: true, Ordered: true, Quiet: quiet}}
+	target, err := p.Target.Open(t.Context(), side.Config{Migration: placed.Migration, Tables: tables, Placement: placed.Placement})
+	p.Must(err)
+	p.Direction = placed.With(p.Live, target).Direction(side.Source)
+}
+
 // flooded replays 2,000 new rows a second of a quiet table into three shards of four lanes, with a lag that never ends.
 // It returns how many lanes list the table once the feed has ended by itself, or after 20 s.
 func flooded(t *testing.T, prepare func(*memtest.Pair)) (widened int) {
 	story(t, memside.Options{}, memside.Options{Shards: 3, Lanes: 12}, func(t *testing.T, p *memtest.Pair) {
-		placed := &plan.Plan{Migration: "story", Tables: []*record.Table{p.Table}, Placement: side.Placement{ByKey: true, Ordered: true, Quiet: map[string]int{p.Table.Name: 1}}}
-		target, err := p.Target.Open(t.Context(), side.Config{Migration: placed.Migration, Tables: placed.Tables, Placement: placed.Placement})
-		p.Must(err)
-		p.Direction = placed.With(p.Live, target).Direction(side.Source)
+		place(t, p, map[string]int{p.Table.Name: 1}, p.Table)
 		prepare(p)
 		config := p.FeedConfig()
 		config.Outlast = func(error) {}
@@ -76,6 +81,31 @@ func TestNoTableIsWidenedInVain(t *testing.T) {
 			t.Errorf("%d lanes list the table, though %s", widened, name)
 		}
 	}
+}
+
+// A table is a fifth of its lane's load, and that lane has the most of its part. But it is only 2% of the feed's.
+func TestABacklogOfManyQuietTablesEndsNoFeed(t *testing.T) {
+	story(t, memside.Options{}, memside.Options{Lanes: 16}, func(t *testing.T, p *memtest.Pair) {
+		tables, quiet := []*record.Table{}, map[string]int{}
+		for n := range 50 {
+			table := *p.Table
+			table.Name = fmt.Sprint("t", n)
+			if tables, quiet[table.Name] = append(tables, &table), 0; n >= 5 {
+				quiet[table.Name] = 1 + n%15
+			}
+		}
+		p.Add(tables...)
+		place(t, p, quiet, tables...)
+		ended := own(t, p)
+		for id := range int64(30_000) {
+			if p.Source.Write(tables[id%50], p.Key(id), p.Row(id, id)); id%100 == 0 {
+				time.Sleep(aWhile)
+			}
+		}
+		if len(ended) > 0 {
+			t.Errorf("the feed ended: %v", <-ended)
+		}
+	})
 }
 
 func TestLanesOfAWidenedPartAreProvenOnlyAsFarAsTheLeast(t *testing.T) {
