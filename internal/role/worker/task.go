@@ -115,7 +115,7 @@ func (w *worker) work(claim *task) func(context.Context) error {
 	// The repeated sweep reads the target's primaries until they serve the application.
 	sides, onReplicas := w.scope.sides, job.ID == 0 && w.state.Live == side.Target
 	return func(ctx context.Context) error {
-		if ctx = side.OnReplicas(ctx, onReplicas); sample {
+		if ctx = side.OnReplicas(ctx, onReplicas); sample && t.Kind != plan.AuditKeys {
 			heads, err := side.Heads(ctx, direction.Standby)
 			if err != nil {
 				return err
