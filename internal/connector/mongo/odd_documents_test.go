@@ -158,15 +158,20 @@ func TestLookupOfRowsThatHaveTurnedLargeIsBounded(t *testing.T) {
 	f := newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25}), table).live()
 	huge, err := bson.ParseDecimal128("1E+6000")
 	f.ok(err)
-	request := side.LookupRequest{Table: f.table, Room: side.NewRoom(16 << 20)}
+	request := side.LookupRequest{Table: f.table, Sample: true}
 	for id := range int64(12) {
 		f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, store.Doc("_id", id, "note", slices.Repeat(bson.A{huge}, 1000))))
 		request.Keys = append(request.Keys, f.key(id))
 	}
-	entries, _, err := f.side.Lookup(f.ctx, request)
-	held := 0
-	for _, entry := range entries {
-		held += len(entry.Row)
+	span, err := f.side.ReadSpan(f.ctx, request, side.Range{})
+	f.require(err == nil && span.Crowded != nil, "a span holds %d rows, and gave %v", len(span.Entries), err)
+	for room, most := range map[*side.Room]int{side.NewRoom(16 << 20): 16 << 20, nil: side.MaxTxnBytes} {
+		request.Room = room
+		entries, _, err := f.side.Lookup(f.ctx, request)
+		held := 0
+		for _, entry := range entries {
+			held += len(entry.Row)
+		}
+		f.require(held <= most && errors.Is(err, side.ErrNoRoom), "one lookup holds %d bytes, and gave %v", held, err)
 	}
-	f.require(held <= 16<<20 && errors.Is(err, side.ErrNoRoom), "one lookup holds %d bytes, and gave %v", held, err)
 }

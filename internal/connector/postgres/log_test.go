@@ -29,6 +29,28 @@ func TestUnchangedLargeValuesAreMarkedOrFilledIn(t *testing.T) {
 	f.same("copy and log", f.replay(copied, "acct", changes), f.scan("acct"))
 }
 
+func TestLogOfMovedRowsThatAreLargeComesInBoundedBatches(t *testing.T) {
+	const rows = 150
+	f := parallel(t, fmt.Sprintf(`CREATE TABLE doc (id int PRIMARY KEY, body text);
+		INSERT INTO doc SELECT g, CASE WHEN g > 10 THEN repeat(g::text, 1 << 19) END FROM generate_series(1, %d) g`, rows))
+	copied := f.scan("doc")
+	f.exec(`UPDATE doc SET id = -id`)
+	log, head := f.openLog(f.start), f.head()
+	var changes []side.Change
+	for batch := (side.LogBatch{}); batch.Through.Before(head); changes = append(changes, batch.Changes...) {
+		var err error
+		batch, err = log.Next(f.ctx)
+		f.ok(err)
+		bytes := 0
+		for _, change := range batch.Changes {
+			bytes += len(change.Row)
+		}
+		f.require(bytes <= 33<<20, "a batch has %d bytes", bytes)
+	}
+	f.require(len(changes) == 2*rows, "got %d changes", len(changes))
+	f.same("copy and log", f.replay(copied, "doc", changes), f.scan("doc"))
+}
+
 func TestChainsOfKeyChangesConvergeWheneverTheyAreRead(t *testing.T) {
 	f := parallel(t, toasted)
 	copied, log, app, random := f.scan("acct"), f.openLog(f.start), f.session(pgtest.App), rand.New(rand.NewPCG(1, 2))

@@ -36,7 +36,7 @@ func (s *Store) SetCursors(ctx context.Context, shard int, cursors side.Cursors)
 
 // Apply commits a batch and its cursor in one log entry.
 func (s *Store) Apply(ctx context.Context, batch side.Batch) error {
-	whole, err := side.Complete(ctx, s, batch.Changes)
+	whole, err := side.Complete(ctx, s, batch.Changes, batch.Room())
 	if err != nil {
 		return err
 	}

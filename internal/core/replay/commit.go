@@ -20,8 +20,8 @@ type party struct {
 	together bool
 	// yields says that a batch which other lanes keep waiting is given up, and not tried again.
 	yields bool
-	// divisible says that the lane can send less, and so need not try the same batch for ever.
-	divisible bool
+	// divisible says that the lane can send less, and withdraws that it does so if the batch fails for all its time.
+	divisible, withdraws bool
 	// notes are those that the batch settles.
 	notes []side.Notes
 	// widens is what the batch adds to its cursors' Wide.
@@ -83,7 +83,7 @@ func (by party) commit(ctx context.Context, writes []side.Change, through side.P
 		batch.Passed = append(slices.Clip(batch.Passed), l.passing...)
 	}
 	started, unknown, outlast := time.Now(), false, first.feed.Outlast
-	if by.divisible {
+	if by.withdraws {
 		outlast = nil
 	}
 	err := outlast.Do(ctx, func(ctx context.Context) error {
@@ -102,7 +102,7 @@ func (by party) commit(ctx context.Context, writes []side.Change, through side.P
 	})
 	if errors.Is(err, side.ErrCursorMoved) {
 		err = landed(ctx, lanes, moves, unknown)
-	} else if by.divisible && MayPass(err) && !errors.Is(err, side.ErrBlocked) && ctx.Err() == nil {
+	} else if by.withdraws && MayPass(err) && !errors.Is(err, side.ErrBlocked) && ctx.Err() == nil {
 		err = first.withdraw(ctx, moves, err)
 	}
 	if err != nil {

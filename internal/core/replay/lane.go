@@ -179,7 +179,8 @@ func (l *lane) step(ctx context.Context) error {
 	}
 	batch = l.withinRoots(batch)
 	by, began := l.alone(), time.Now()
-	by.divisible = batch.bytes > leastBytes && batch.divisible()
+	by.divisible = batch.divisible()
+	by.withdraws = by.divisible && batch.bytes > leastBytes
 	err := l.replay(ctx, batch, true, func(ctx context.Context, writes []side.Change) ([]side.Rejection, error) {
 		return l.commitAlone(ctx, by, writes, side.Later(batch.through, l.cursor.Position))
 	})
@@ -190,7 +191,7 @@ func (l *lane) step(ctx context.Context) error {
 		l.queue.size.shrink(batch.bytes / 4)
 		l.queue.retry(batch)
 		return nil
-	case errors.Is(err, side.ErrTooLarge) && batch.divisible():
+	case tooLarge(err) && by.divisible:
 		l.queue.size.shrink(batch.bytes / 2)
 		l.queue.retry(batch)
 		return nil

@@ -35,5 +35,9 @@ func (failed Outlaster) Do(ctx context.Context, call func(context.Context) error
 
 // MayPass reports whether a call has failed, and the very same call may yet succeed.
 func MayPass(err error) bool {
-	return err != nil && side.Classify(err) == side.Passing && !errors.Is(err, side.ErrCursorMoved) && !errors.Is(err, side.ErrTooLarge)
+	return err != nil && side.Classify(err) == side.Passing && !errors.Is(err, side.ErrCursorMoved) && !tooLarge(err)
+}
+
+func tooLarge(err error) bool {
+	return errors.Is(err, side.ErrTooLarge) || errors.Is(err, side.ErrNoRoom)
 }

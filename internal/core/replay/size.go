@@ -21,7 +21,7 @@ const (
 	strainedTime = applyTimeout / 4
 	// For waryTime after that it grows by an eighth, and otherwise it doubles.
 	waryTime = time.Minute
-	// A batch of up to leastBytes is not what strains a server.
+	// A batch of up to leastBytes is not why a server takes too long.
 	leastBytes = 16 << 10
 )
 

@@ -130,8 +130,9 @@ func TestBatchesGrowOnlyWhileTheyCommitSoon(t *testing.T) {
 
 func TestABatchThatIsTooMuchShrinksAndGrowsBack(t *testing.T) {
 	for name, fail := range map[string]func(context.Context) error{
-		"it times out":      func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() },
-		"it is rolled back": func(context.Context) error { return side.ErrTooLarge },
+		"it times out":       func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() },
+		"its rows are large": func(context.Context) error { return side.ErrNoRoom },
+		"it is rolled back":  func(context.Context) error { return side.ErrTooLarge },
 	} {
 		t.Run(name, func(t *testing.T) {
 			strainStory(t, func(t *testing.T, s *strain) {

@@ -10,10 +10,18 @@ import (
 // completeKeys bounds one lookup of Complete.
 const completeKeys = 1024
 
+// Room bounds the stored rows that a side reads in order to apply the batch. It is nil if the caller cannot send less.
+func (b Batch) Room() *Room {
+	if !b.Divisible {
+		return nil
+	}
+	return NewRoom(MaxTxnBytes)
+}
+
 // Complete returns a batch's changes with each partial row laid over
 // what the side stores, and without those whose key holds no row. A Receiver may call it
 // ahead of its transaction: if the lane moves meanwhile, that fails on the cursor.
-func Complete(ctx context.Context, store Gatherer, changes []Change) ([]Change, error) {
+func Complete(ctx context.Context, store Gatherer, changes []Change, room *Room) ([]Change, error) {
 	keys, held := map[*record.Table][]record.Key{}, map[RowID]record.Row{}
 	for i := range changes {
 		if c := &changes[i]; c.Row.Partial() {
@@ -28,7 +36,7 @@ func Complete(ctx context.Context, store Gatherer, changes []Change) ([]Change, 
 	var requests []LookupRequest
 	for t, all := range keys {
 		for some := range slices.Chunk(all, completeKeys) {
-			requests = append(requests, LookupRequest{Table: t, Keys: some})
+			requests = append(requests, LookupRequest{Table: t, Keys: some, Room: room})
 		}
 	}
 	entries, _, err := store.Gather(ctx, requests)

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/plan"
@@ -29,24 +30,29 @@ func (c Checker) clearPartial(ctx context.Context, beliefs []belief) (rest []bel
 	}
 	groups := map[shape][]belief{}
 	var known []byte
+	expected := 0
 	for _, b := range beliefs {
 		if !b.Row.Partial() {
 			rest = append(rest, b)
 			continue
 		}
-		known = b.Row.AppendKnown(known[:0])
+		known, expected = b.Row.AppendKnown(known[:0]), expected+len(b.Row)
 		groups[shape{b.table, string(known)}] = append(groups[shape{b.table, string(known)}], b)
 	}
 	var requests []side.LookupRequest
 	var asked []belief
+	room := side.NewRoom(readBytes + 2*expected)
 	for s, group := range groups {
 		keys := make([]record.Key, len(group))
 		for i := range group {
 			keys[i] = group[i].Key
 		}
-		requests, asked = append(requests, side.LookupRequest{Table: s.table, Keys: keys, Columns: []byte(s.known), Glance: true}), append(asked, group...)
+		requests, asked = append(requests, side.LookupRequest{Table: s.table, Keys: keys, Columns: []byte(s.known), Glance: true, Room: room}), append(asked, group...)
 	}
 	stored, _, err := side.LookupAll(ctx, c.Direction.Standby, requests)
+	if errors.Is(err, side.ErrNoRoom) { // The columns have turned large since.
+		return beliefs, nil
+	}
 	bytes := 0
 	for i, entry := range stored {
 		if bytes += len(entry.Row); !asked[i].table.Matches(asked[i].Row, entry.Row) {

@@ -54,6 +54,27 @@ func TestASmallUpdateOfLargeRowsIsReadBackAFewRowsAtATime(t *testing.T) {
 	})
 }
 
+func TestAFollowerThatOutlastsFailuresReadsRowsThatTurnLargeInParts(t *testing.T) {
+	run(t, 0, func(r *rig) {
+		const small, large = 400, 40
+		var changes []side.Change
+		for id := range int64(small + large) {
+			r.Target.Corrupt(r.Table, r.Key(id), record.NewRow(record.IntValue(id), record.IntValue(1), record.TextValue(strings.Repeat("x", int(id/small)<<20))))
+			changes = append(changes, side.Change{
+				Kind: side.Put, Table: r.Table, Key: r.Key(id), Position: side.Position{Commit: 1},
+				Row: record.NewRow(record.IntValue(id), record.IntValue(1), record.Value{State: record.Unchanged}),
+			})
+		}
+		ctx, cancel := context.WithCancelCause(r.t.Context())
+		defer cancel(nil)
+		checker := r.checker
+		checker.Outlast = func(failure error) { cancel(failure) }
+		f := verify.NewFollower(checker, 0, 1<<20, side.Position{}, func(string) bool { return false })
+		f.Applied(changes, nil, side.EndOf(1))
+		r.Must(f.Replacing(ctx, changes, nil))
+	})
+}
+
 func TestRowsThatHaveTurnedLargeAreJudgedInParts(t *testing.T) {
 	run(t, 200, func(r *rig) {
 		note, want := record.TextValue(strings.Repeat("x", 1<<20)), drift{}

@@ -88,9 +88,16 @@ func (r *reader) match(keys []record.Key, expect []record.Row) *matcher {
 	return m
 }
 
+// matchRequest gives several keys a room, if their request has none.
 func (r *reader) matchRequest(request side.LookupRequest) *matcher {
 	m := r.match(request.Keys, request.Expect)
-	m.room = request.Room
+	if m.room = request.Room; m.room == nil && len(request.Keys) > 1 && !request.KeysOnly {
+		bytes := side.MaxTxnBytes
+		for _, row := range request.Expect {
+			bytes += len(row)
+		}
+		m.room = side.NewRoom(bytes)
+	}
 	return m
 }
 

@@ -58,14 +58,14 @@ func (s *Reader) ReadSpan(ctx context.Context, request side.LookupRequest, bound
 		if err != nil {
 			return err
 		}
-		m, limit := r.match(request.Keys, request.Expect), len(request.Keys)+SpanOthers
+		m, limit := r.matchRequest(request), len(request.Keys)+SpanOthers
 		m.other = func(key record.Key, document bson.Raw) {
 			if r.read(document, nil).Exists() {
 				span.Others = append(span.Others, r.Keep(key))
 			}
 		}
 		count, err := r.collection.Hashing(request.Hash).Visit(ctx, filter, limit, r.projection(), m.visit)
-		if span.Entries = m.entries(); count == limit {
+		if span.Entries = m.entries(); count == limit || m.room.Refusal() != nil {
 			span = side.Span{Crowded: own}
 		}
 		return err

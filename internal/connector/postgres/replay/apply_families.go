@@ -63,7 +63,7 @@ func (s *Receiver) applyFamilies(ctx context.Context, batch side.Batch) (err err
 		if len(d.left) > maxChildWrites {
 			return side.ErrTooLarge
 		}
-		stored, err := s.storedFamilies(ctx, some)
+		stored, err := s.storedFamilies(ctx, some, batch.Room())
 		if err != nil {
 			return err
 		}
@@ -109,13 +109,13 @@ func ownChange(c side.Change) (_ side.Change, changed bool) {
 }
 
 // storedFamilies reads the embedded rows that some changes replace.
-func (s *Receiver) storedFamilies(ctx context.Context, changes []*side.Change) (map[side.RowID]record.Row, error) {
+func (s *Receiver) storedFamilies(ctx context.Context, changes []*side.Change, room *side.Room) (map[side.RowID]record.Row, error) {
 	var requests []side.LookupRequest
 	for _, c := range changes {
 		columns := changedArrays(*c)
 		i := slices.IndexFunc(requests, func(r side.LookupRequest) bool { return r.Table == c.Table && bytes.Equal(r.Columns, columns) })
 		if i < 0 {
-			i, requests = len(requests), append(requests, side.LookupRequest{Table: c.Table, Columns: columns, Sample: true})
+			i, requests = len(requests), append(requests, side.LookupRequest{Table: c.Table, Columns: columns, Sample: true, Room: room})
 		}
 		requests[i].Keys = append(requests[i].Keys, c.Key)
 	}

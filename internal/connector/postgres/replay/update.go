@@ -26,7 +26,7 @@ func (s *Receiver) applyWithUpdates(ctx context.Context, batch side.Batch) error
 			return err
 		}
 		whole := batch
-		if whole.Changes, err = side.Complete(ctx, s.reader, changes); err != nil {
+		if whole.Changes, err = side.Complete(ctx, s.reader, changes, batch.Room()); err != nil {
 			return err
 		}
 		if whole.Changes, err = s.withExcluded(ctx, whole.Changes); err != nil {

@@ -68,7 +68,10 @@ func (d *decoder) resume() {
 	d.request.After, d.txn, d.described = d.batch.Through, transaction{}, 0
 }
 
-func (d *decoder) full() bool { return len(d.batch.incomplete) >= maxIncomplete }
+func (d *decoder) full() bool {
+	n, most := len(d.batch.incomplete), d.source.mostIncomplete
+	return n >= maxIncomplete || most != nil && int64(n) >= most.Load()
+}
 
 func (d *decoder) reach(p side.Position) {
 	if d.batch.Through.Before(p) {

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// maxIncomplete bounds what one batch reads back, which may be far more than was logged.
-	maxIncomplete     = 256
-	visibilityPollGap = 20 * time.Millisecond
+	// maxIncomplete and completeBytes bound what one batch reads back, which may be far more than was logged.
+	maxIncomplete, completeBytes = 256, 32 << 20
+	visibilityPollGap            = 20 * time.Millisecond
 	// snapshotLife is far less than it takes for transaction ids to wrap around.
 	snapshotLife = time.Minute
 )
@@ -35,6 +35,8 @@ type batch struct {
 	partitions []partition
 	// ahead says that the changes rest on the tables as they were later.
 	ahead bool
+	// room is for the rows that are read for incomplete.
+	room *side.Room
 }
 
 type partition struct {
@@ -130,7 +132,7 @@ func (s Source) complete(ctx context.Context, b *batch, t *record.Table, changes
 		keys[i] = change.Key
 	}
 	own := append(slices.Repeat([]byte{1}, t.Own()), make([]byte, len(t.Columns)-t.Own())...) // Only a lane may read embedded rows, so these become marks.
-	entries, err := s.lookUp(ctx, side.LookupRequest{Table: t, Keys: keys, Columns: own}, b)
+	entries, err := s.lookUp(ctx, side.LookupRequest{Table: t, Keys: keys, Columns: own, Room: b.room}, b)
 	if err != nil && !errors.Is(err, catalog.ErrChanged) {
 		return err
 	}

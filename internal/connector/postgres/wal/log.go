@@ -54,6 +54,8 @@ type Source struct {
 	MissingParents func(ctx context.Context, t *record.Table, column int, keys []record.Key) ([]side.Rejection, error)
 
 	lineage lineage
+	// mostIncomplete, if set, is fewer than maxIncomplete while the rows that are read back are large.
+	mostIncomplete *atomic.Int64
 }
 
 // Log is an open stream.

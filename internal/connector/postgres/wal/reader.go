@@ -10,7 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// Reader implements side.Log. It takes a new Log whenever a look ahead has used one up, or a standby has been given up.
+// Reader implements side.Log. It takes a new Log whenever a look ahead has used one up, a standby has been given up, or a batch has proved too large.
 // That goes on after the last batch, where a new Reader would start from the slowest lane.
 type Reader struct {
 	// request.After is the end of the last batch.
@@ -31,6 +31,8 @@ const keptBytes = 16 << 20
 
 // NewReader starts to read after request.After.
 func NewReader(ctx context.Context, source Source, request side.LogRequest) (*Reader, error) {
+	source.mostIncomplete = new(atomic.Int64)
+	source.mostIncomplete.Store(maxIncomplete)
 	log, err := open(ctx, source, request)
 	if err != nil {
 		return nil, err
@@ -87,9 +89,21 @@ func (r *Reader) finishNext(ctx context.Context) (*batch, error) {
 		return nil, err
 	}
 	l := r.log.Load()
+	most := l.source.mostIncomplete
+	if most.Load() > 1 {
+		b.room = side.NewRoom(completeBytes)
+	}
+	logged := b.sizeBytes
 	gone, err := l.source.finish(ctx, b, &l.snapshot, &l.births)
-	if err != nil {
+	if errors.Is(err, side.ErrNoRoom) { // Rows have turned large, so the log is read again in smaller batches.
+		most.Store(max(min(most.Load(), int64(len(b.incomplete)))/8, 1))
+		r.spent = true
+		return r.finishNext(ctx)
+	} else if err != nil {
 		return nil, err
+	}
+	if n := len(b.incomplete); n > 0 {
+		most.Store(max(min(2*most.Load(), maxIncomplete, int64(n)*completeBytes/4/int64(b.sizeBytes-logged+1)), 1))
 	}
 	if open := b.acquit(gone); len(open) > 0 {
 		if r.ahead.through.Before(b.doubted[len(b.doubted)-1]) {

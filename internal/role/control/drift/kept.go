@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -230,8 +231,9 @@ func (k *keeping) addRow(ctx context.Context, row api.KeptRow) (bytes int, err e
 	return bytes, nil
 }
 
-// lookUp outlasts a failover.
+// lookUp outlasts a failover. Its callers size their requests by the rows that they have seen, and need all of one at once.
 func lookUp(ctx context.Context, s side.Side, request side.LookupRequest) (entries []side.Entry, err error) {
+	request.Room = side.NewRoom(math.MaxInt)
 	err = duty.Outlast(ctx, func() (err error) {
 		ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
 		defer cancel()

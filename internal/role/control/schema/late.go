@@ -96,7 +96,9 @@ func rowAtRisk(ctx context.Context, sides *plan.Sides, t *record.Table) (string,
 			lookup.Keys = append(lookup.Keys, row.Key)
 		}
 		if sides.Target.Layout().Direct && len(lookup.Keys) > 0 {
-			if documents, _, err = sides.Target.Lookup(ctx, lookup); err != nil {
+			if documents, _, err = sides.Target.Lookup(ctx, lookup); errors.Is(err, side.ErrNoRoom) {
+				return "the table has rows that are far larger on the target", nil
+			} else if err != nil {
 				return "", err
 			}
 		}
