@@ -61,6 +61,8 @@ type Config struct {
 	Copying *atomic.Bool
 	// Rereads, if set, paces the reads of noted keys.
 	Rereads *Rereads
+	// Sizes, if set, were those of the feed that this one follows.
+	Sizes *Sizes
 	// Outlast is set where the feed has several parts.
 	Outlast Outlaster
 }
@@ -94,6 +96,7 @@ func NewFeed(config Config) *Feed {
 	if f.Rereads == nil {
 		f.Rereads = &Rereads{Pacer: new(throttle.Pacer)}
 	}
+	f.Sizes = cmp.Or(f.Sizes, new(Sizes))
 	layout := config.Direction.Standby.Layout()
 	for i, id := range config.Direction.Lanes(config.Feed) {
 		if i == 0 || layout.PartOf(id.Index) != layout.PartOf(id.Index-1) {

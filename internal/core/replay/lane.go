@@ -63,7 +63,7 @@ func newLane(feed *Feed, part *part, number int, id side.Lane) *lane {
 	standby, lanes := feed.Direction.Standby.Layout(), len(feed.Checkpoints)
 	return &lane{
 		feed: feed, part: part, number: number, id: id, shard: standby.ShardOf(id.Index),
-		queue: newQueue(newBatchSize(BatchBytes(lanes), mostBytes(standby, id.Index, lanes))), follower: feed.Followers[number], seen: coalescer{}, owed: map[side.RowID]owed{},
+		queue: newQueue(feed.Sizes.of(number, standby, id, lanes)), follower: feed.Followers[number], seen: coalescer{}, owed: map[side.RowID]owed{},
 		absent: absentRows{}, mostRoots: firstRoots, interval: BatchInterval(feed.Direction), spacing: newSpacing(feed.Config),
 		cursor: feed.Checkpoints[number].Cursor, read: feed.Start(),
 	}
@@ -188,7 +188,6 @@ func (l *lane) step(ctx context.Context) error {
 	case errors.Is(err, errCollided):
 		return l.attend(ctx, l.part.call(), batch)
 	case errors.Is(err, errWithdrawn):
-		l.queue.size.shrink(batch.bytes / 4)
 		l.queue.retry(batch)
 		return nil
 	case tooLarge(err) && by.divisible:

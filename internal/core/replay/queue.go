@@ -30,11 +30,16 @@ func (s *segment) extend(next segment) {
 func (s segment) cut(at side.Position) (head, tail segment) {
 	n := sort.Search(len(s.changes), func(i int) bool { return at.Before(s.changes[i].Position) })
 	head = segment{changes: slices.Clip(s.changes[:n]), through: at, urgent: s.urgent}
-	for i := range head.changes {
-		head.bytes += head.changes[i].Weight()
-	}
+	head.bytes = weightOf(head.changes)
 	s.changes, s.bytes = s.changes[n:], s.bytes-head.bytes
 	return head, s
+}
+
+func weightOf(changes []side.Change) (bytes int) {
+	for i := range changes {
+		bytes += changes[i].Weight()
+	}
+	return bytes
 }
 
 // divisible reports whether the segment can be cut between two changes.

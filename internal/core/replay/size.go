@@ -53,10 +53,17 @@ type batchSize struct {
 	shrunk      time.Time
 }
 
-func newBatchSize(usual, most int) *batchSize {
-	s := &batchSize{usual: usual, most: most}
-	s.bytes.Store(int64(usual))
-	return s
+// Sizes has the lanes' sizes, for feeds of the same lanes that run one after another. One that fails leaves the next its smaller batches.
+type Sizes struct{ lanes []*batchSize }
+
+// of must be asked for the lanes in order.
+func (all *Sizes) of(number int, standby side.Layout, id side.Lane, lanes int) *batchSize {
+	if number == len(all.lanes) {
+		s := &batchSize{usual: BatchBytes(lanes), most: mostBytes(standby, id.Index, lanes)}
+		s.bytes.Store(int64(s.usual))
+		all.lanes = append(all.lanes, s)
+	}
+	return all.lanes[number]
 }
 
 func (s *batchSize) limit() int { return int(s.bytes.Load()) }
@@ -93,7 +100,7 @@ var errWithdrawn = errors.New("the batch was withdrawn")
 // withdraw follows a batch that has failed for all of its time, and whose last try may yet commit. It moves the cursor
 // in place, which that try cannot follow, and which waits out a shard that is down. It returns nil if the try came first.
 func (l *lane) withdraw(ctx context.Context, moves []side.Move, failure error) error {
-	if l.feed.Outlast == nil {
+	if l.queue.size.shrink(max(weightOf(l.passing)/4, leastBytes/2)); l.feed.Outlast == nil {
 		return failure
 	}
 	l.feed.Outlast(failure)

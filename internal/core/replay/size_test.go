@@ -44,6 +44,9 @@ type strain struct {
 	// apply stands in for the standby, for each batch with changes.
 	apply func(ctx context.Context, bytes int, deliver func(context.Context) error) error
 
+	// restarts has a failure end the feed, and another begin.
+	restarts bool
+
 	mu     sync.Mutex
 	sent   []int
 	values []int64
@@ -84,6 +87,10 @@ func (s *strain) drain(t *testing.T, bytes int) []int {
 	}
 	if first {
 		go func() {
+			for config := s.feed.Config; s.restarts && t.Context().Err() == nil; {
+				config.Outlast = nil
+				_ = s.Run(t.Context(), replay.NewFeed(config))
+			}
 			if err := s.Run(t.Context(), s.feed); t.Context().Err() == nil {
 				t.Errorf("the feed ended with %v", err)
 			}
@@ -154,6 +161,20 @@ func TestABatchThatIsTooMuchShrinksAndGrowsBack(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAFeedThatFailsLeavesTheNextSmallerBatches(t *testing.T) {
+	strainStory(t, func(t *testing.T, s *strain) {
+		s.apply = func(ctx context.Context, bytes int, deliver func(context.Context) error) error {
+			if time.Sleep(time.Second); bytes > 200_000 {
+				<-ctx.Done()
+				return ctx.Err()
+			}
+			return deliver(ctx)
+		}
+		s.restarts = true
+		s.drain(t, 1<<20)
+	})
 }
 
 func TestABatchThatIsGivenUpCommitsOnceOrNever(t *testing.T) {

@@ -40,6 +40,7 @@ type feed struct {
 	lag, near, proof replay.Gauge
 	lull             side.Lull
 	outlast          replay.Outlaster
+	sizes            replay.Sizes
 	// held is that of the next report.
 	held atomic.Bool
 	// edge is the latest order's.
@@ -208,7 +209,7 @@ func (f *feed) prepare() (request side.LogRequest, read func(context.Context, si
 	checker.Convict = f.convict
 	config := replay.Config{
 		Direction: checker.Direction, Feed: f.id, State: f.state, Orders: f.orders, Checkpoints: slices.Clone(f.checkpoints),
-		Accuse: checker.Accuse, Lag: &f.lag, Counts: f.counts, Copying: f.copying, Rereads: &f.rereads, Outlast: f.outlast,
+		Accuse: checker.Accuse, Lag: &f.lag, Counts: f.counts, Copying: f.copying, Rereads: &f.rereads, Outlast: f.outlast, Sizes: &f.sizes,
 	}
 	f.followers = nil
 	for _, checkpoint := range f.checkpoints {
