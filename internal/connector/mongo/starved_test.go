@@ -60,3 +60,19 @@ func TestLoadsAndReplayBothGetOnWithAStarvedServer(t *testing.T) {
 	discarded, err := f.side.Load(f.ctx, load)
 	f.require(err == nil && discarded == 1 && moves.Load() >= 3, "the load showed %d moves and discarded %d rows: %v", moves.Load(), discarded, err)
 }
+
+func TestABatchThatTheCacheHasNoRoomForIsHandedBack(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25, FailPoints: true})).copying().copied()
+	const codeNoRoomNow, codeTooLargeForCache = 365, 388
+	for _, code := range []int{codeNoRoomNow, codeTooLargeForCache} {
+		f.okay(f.cluster.Sets[0].Members[0].Run(f.ctx, store.Doc("configureFailPoint", "failCommand", "mode", store.Doc("times", 1),
+			"data", store.Doc("failCommands", bson.A{"bulkWrite"}, "errorCode", code, "errorLabels", bson.A{"TransientTransactionError"}))))
+		batch := f.batch(0, f.put(account(1, 1, "")), f.delete(f.key(2)))
+		batch.Divisible = true
+		err := f.side.Apply(f.ctx, batch)
+		f.require(errors.Is(err, side.ErrTooLarge), "after error %d, the batch gave %v", code, err)
+		f.require(f.batch(0).From == batch.From, "the cursor has moved")
+		f.wantRows()
+	}
+}

@@ -94,6 +94,8 @@ func (s *Receiver) ApplyUnder(outside context.Context, batch side.Batch, vacate 
 			if err := plan.send(ctx, changes, vacate); errors.Is(err, documents.ErrHopeFailed) {
 				hopeful = false
 				return store.ErrConflict // for another try
+			} else if batch.Divisible && documents.Strained(err) {
+				return side.ErrTooLarge
 			} else if err != nil {
 				if store.Transient(err) {
 					s.afterLoss(outside, v, batch, &lost)
