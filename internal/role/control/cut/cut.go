@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/base/fanout"
@@ -23,6 +24,9 @@ const (
 	leastTaskBytes     = 16 << 20
 	smallTableBytes    = 4 << 20
 	wideRowBytes       = 2 << 10
+	// A staged table has a task for each slot, so that few such tables are open at a time, and each notes its changes only briefly.
+	// A task's window runs empty at its end, hence leastStagedBytes. Each task is saved, hence mostStagedTasks.
+	leastStagedBytes, mostStagedTasks = 64 << 20, 1024
 	// So many tables are cut at once, and so many extents of each, which lie on different nodes.
 	tablesInFlight, extentsInFlight = 8, 64
 )
@@ -36,10 +40,12 @@ type cutter struct {
 	extents map[string][]side.Extent
 	// A task has about taskBytes, or as little as placedBytes if that keeps it on one node.
 	taskBytes, placedBytes int64
+	// A staged table's has at least stagedBytes, unless taskBytes is less.
+	stagedBytes, slots int64
 }
 
 // Tasks returns the tables' sizes and a job's tasks, for workers with so many
-// slots in all. It sorts the tables, and so the tasks, the largest first.
+// slots in all. It sorts the tables, and so the tasks, in the order of their turns.
 func Tasks(ctx context.Context, now schedule.Situation, job plan.Job, tables []*record.Table, slots int) (map[string]side.Size, []plan.Task, error) {
 	c := cutter{Situation: now, job: job, sizes: map[string]side.Size{}}
 	estimates, err := c.measure(ctx)
@@ -51,8 +57,9 @@ func Tasks(ctx context.Context, now schedule.Situation, job plan.Job, tables []*
 		c.sizes[t.Name] = estimates[slices.Index(now.Sides.Tables, t)]
 		total += c.sizes[t.Name].Bytes
 	}
-	slices.SortStableFunc(tables, func(s, t *record.Table) int { return cmp.Compare(c.sizes[t.Name].Bytes, c.sizes[s.Name].Bytes) })
-	perSlot := total / int64(max(slots, 1))
+	slices.SortStableFunc(tables, c.inTurn)
+	c.stagedBytes, c.slots = max(total/mostStagedTasks, leastStagedBytes), int64(max(slots, 1))
+	perSlot := total / c.slots
 	c.taskBytes, c.placedBytes = max(perSlot/tasksPerSlot, leastTaskBytes), max(perSlot/placedTasksPerSlot, leastTaskBytes)
 
 	tasks := make([][]plan.Task, len(tables))
@@ -61,6 +68,22 @@ func Tasks(ctx context.Context, now schedule.Situation, job plan.Job, tables []*
 		return err
 	})
 	return c.sizes, slices.Concat(tasks...), err
+}
+
+func (c *cutter) stages(t *record.Table) bool {
+	return c.job.Kind == plan.Copy && c.Sides.Placement.Staged[t.Name] > 0
+}
+
+// inTurn orders tables by their sizes, the largest first, but for those that a copy stages. Replay passes over a table until its turn,
+// and then shares the target with all later loads. So these come first, and of them that with the fewest changes for its size.
+func (c *cutter) inTurn(s, t *record.Table) int {
+	heat := func(t *record.Table) float64 {
+		if size := c.sizes[t.Name]; c.stages(t) {
+			return float64(size.Inserts+size.Updates) / float64(max(size.Bytes, 1))
+		}
+		return math.Inf(1)
+	}
+	return cmp.Or(cmp.Compare(heat(s), heat(t)), cmp.Compare(c.sizes[t.Name].Bytes, c.sizes[s.Name].Bytes))
 }
 
 // SetLow gives the source's tasks their low watermark, which is its head now. Being the
@@ -147,7 +170,11 @@ func (c *cutter) cut(ctx context.Context, t *record.Table, form plan.Task) ([]pl
 }
 
 func (c *cutter) cutExtent(ctx context.Context, t *record.Table, e side.Extent, form plan.Task) (tasks []plan.Task, err error) {
-	ranges, n := []side.Range{e.Range}, int(e.Size.Bytes/c.taskBytes)+1
+	each := c.taskBytes
+	if c.stages(t) {
+		each = min(each, max(e.Size.Bytes/c.slots, c.stagedBytes))
+	}
+	ranges, n := []side.Range{e.Range}, int(e.Size.Bytes/each)+1
 	if form.Kind == plan.SweepKeys {
 		n = (n + 1) / 2
 	}

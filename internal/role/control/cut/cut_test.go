@@ -2,7 +2,9 @@ package cut
 
 import (
 	"context"
+	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -62,4 +64,43 @@ func TestOneTableIsSplitOnManyNodesAtOnce(t *testing.T) {
 			}
 		}
 	})
+}
+
+// sizedTables is a source that knows its tables' sizes, and cuts a range into any number of parts.
+type sizedTables struct {
+	side.Store
+	sizes []side.Size
+}
+
+func (s sizedTables) Sizes(context.Context) ([]side.Size, error) { return s.sizes, nil }
+
+func (sizedTables) Split(_ context.Context, _ *record.Table, _ side.Range, n int) ([]side.Range, error) {
+	return make([]side.Range, n), nil
+}
+
+func TestACopyStagesFewTablesAtATimeAndTheBusiestLast(t *testing.T) {
+	const slots, large = 16, 20
+	tables, sizes := []*record.Table{{Name: "unstaged"}}, []side.Size{{Bytes: 101 << 30}}
+	placement := side.Placement{Staged: map[string]int64{}}
+	for rank := range int64(large) {
+		name := fmt.Sprint(rank)
+		tables, sizes, placement.Staged[name] = append(tables, &record.Table{Name: name}), append(sizes, side.Size{Bytes: 100 << 30, Updates: 1e6 / (rank + 1)}), 1
+	}
+	now := schedule.Situation{State: &plan.State{Live: side.Source}, Sides: &plan.Sides{Plan: &plan.Plan{Tables: tables, Placement: placement}, Source: side.Of(sizedTables{sizes: sizes})}}
+	_, tasks, err := Tasks(t.Context(), now, plan.Job{Kind: plan.Copy}, slices.Clone(tables), slots)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var turns []string
+	for _, task := range tasks {
+		turns = append(turns, task.Table)
+	}
+	for i := 0; i+slots <= len(turns); i++ {
+		if open := slices.Compact(slices.Clone(turns[i : i+slots])); len(open) > 2 {
+			t.Fatalf("the tables %q are loaded at once", open)
+		}
+	}
+	if turns = slices.Compact(turns); len(turns) != large+1 || turns[0] != "19" || turns[large-1] != "0" {
+		t.Errorf("the turns are %q", turns)
+	}
 }
