@@ -52,12 +52,11 @@ func (r *Rereads) locked(change func()) {
 func (r *Rereads) mark(set *map[int]bool, lane int, in bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !in {
+	if *set == nil {
+		*set = map[int]bool{}
+	}
+	if (*set)[lane] = true; !in {
 		delete(*set, lane)
-	} else if *set == nil {
-		*set = map[int]bool{lane: true}
-	} else {
-		(*set)[lane] = true
 	}
 }
 
