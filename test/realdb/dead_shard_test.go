@@ -7,6 +7,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/role/node"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
@@ -83,6 +84,11 @@ func TestReplayGoesOnBesideAShardThatIsFrozenOrDead(t *testing.T) {
 
 	home.Members[0].Kill()
 	replicate(onOther)
+	for _, worker := range m.cli.Role(node.Worker) { // One of them has yet to replay.
+		m.ok(worker.Pause())
+		replicate(onOther)
+		m.ok(worker.Resume())
+	}
 	m.cli.Must("pause")
 	m.awaitTrue("NOT bool_or(active) FROM pg_replication_slots")
 	m.cli.Must("resume")

@@ -42,6 +42,8 @@ type RollCaller interface {
 	// MarkWrites makes sure that CallRoll notices the loss of any write so far, and fails
 	// as that does. It is cheap while there is no such part.
 	MarkWrites(ctx context.Context) error
+	// Warm reads now what every lane needs of the part that has the rolls, so that this process could take up replay while that is down.
+	Warm(ctx context.Context) error
 }
 
 // MarkWrites comes between writes to a standby and the reads that prove them. A

@@ -25,8 +25,8 @@ const (
 func (t *Term) KeepSides(ctx context.Context) {
 	t.Loop(ctx, keepFence(side.Source, OnlySource))
 	t.Loop(ctx, keepFence(side.Target, OnlyTarget), keepFence(side.Target, EndedTarget), t.noteHorizons())
-	t.Loop(ctx, evict(side.Source, OnlySource))
-	t.Loop(ctx, evict(side.Target, OnlyTarget), evict(side.Target, EndedTarget))
+	t.Loop(ctx, t.evict(side.Source, OnlySource))
+	t.Loop(ctx, t.evict(side.Target, OnlyTarget), t.evict(side.Target, EndedTarget))
 }
 
 func keepFence(role side.Role, needs Needs) Chore {
@@ -49,10 +49,12 @@ func (t *Term) noteHorizons() Chore {
 	})
 }
 
-func evict(role side.Role, needs Needs) Chore {
+func (t *Term) evict(role side.Role, needs Needs) Chore {
 	return upkeep("end abandoned transactions on the "+string(role), needs, evictInterval, func(ctx context.Context, now schedule.Situation) error {
 		serves := role == now.State.Live || needs == EndedTarget || role == side.Target && now.Sides.HasMoved()
-		if keeper := now.Sides.Side(role).As.Keeper; keeper != nil && serves {
+		// A lost worker's batches hold their cursors. Its successor would only begin to watch them once it met them.
+		orphaned := !serves && role == side.Target && now.State.Working() && t.Board.Replication().Orphaned
+		if keeper := now.Sides.Side(role).As.Keeper; keeper != nil && (serves || orphaned) {
 			return keeper.EndAbandoned(ctx)
 		}
 		return nil

@@ -310,6 +310,9 @@ func (b *Board) Ask(question api.Question) bool {
 	return true
 }
 
+// orphanTime covers a worker's silence and the opening of the log. After it, a transaction that seems abandoned may be its successor's, on a slow link.
+const orphanTime = 2 * silenceLimit
+
 // Replication is how the feeds are doing.
 type Replication struct {
 	// Lag and ProofAge are the worst of any feed. They are only lower bounds
@@ -320,6 +323,8 @@ type Replication struct {
 	DrainLag time.Duration
 	// Still is the longest that a feed of replay has not moved.
 	Still time.Duration
+	// Orphaned says that the worker of such a feed has just fallen silent, or been replaced.
+	Orphaned bool
 	// Starting counts the feeds of replay whose lag is not known yet.
 	Starting int
 	// SearchAge is how far the search for foreign writes is behind.
@@ -341,6 +346,7 @@ func (b *Board) Replication() Replication {
 		}
 		if !f.Feed.Watch {
 			r.DrainLag, r.Still = max(r.DrainLag, f.drainLag.now(grace)), max(r.Still, time.Since(f.movedAt))
+			r.Orphaned = r.Orphaned || f.lag.known && time.Since(f.lag.at) > grace && time.Since(f.lag.at) < grace+orphanTime
 		}
 		r.ProofAge = max(r.ProofAge, f.proofAge.now(grace))
 		if !f.proofAge.known {
