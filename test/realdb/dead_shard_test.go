@@ -32,14 +32,30 @@ func (m *migration) writeRound(round int) {
 		UPDATE seat SET round = %[1]d, place = (place + 1) %% 40`, round))
 }
 
+// homeAndOther returns the database's primary shard, and the other of two.
+func (m *migration) homeAndOther() (home, other *mongotest.ReplicaSet) {
+	var database struct{ Primary string }
+	m.ok(m.mongo.Admin.Database("config").Collection("databases").FindOne(m.Context(), bson.M{"_id": m.admin.Name()}).Decode(&database))
+	home, other = m.mongo.Sets[0], m.mongo.Sets[1]
+	if other.Name == database.Primary {
+		home, other = other, home
+	}
+	return home, other
+}
+
+func (m *migration) shardOf(collection string, filter bson.M) string {
+	plan, err := m.admin.RunCommand(m.Context(), bson.D{{Key: "explain", Value: bson.D{{Key: "find", Value: collection}, {Key: "filter", Value: filter}}}}).Raw()
+	m.ok(err)
+	return plan.Lookup("queryPlanner", "winningPlan", "shards", "0", "shardName").StringValue()
+}
+
 // keysOn returns, by collection, a filter for each of some documents that are on a shard.
 func (m *migration) keysOn(shard string) map[string][]bson.M {
 	m.Helper()
 	found := map[string][]bson.M{}
 	for collection, field := range map[string]string{"page": "_id", "member": "_id.tenant", "seat": "_id"} {
 		for n := range int64(20) {
-			plan, err := m.admin.RunCommand(m.Context(), bson.D{{Key: "explain", Value: bson.D{{Key: "find", Value: collection}, {Key: "filter", Value: bson.M{field: n}}}}}).Raw()
-			if m.ok(err); plan.Lookup("queryPlanner", "winningPlan", "shards", "0", "shardName").StringValue() == shard {
+			if m.shardOf(collection, bson.M{field: n}) == shard {
 				found[collection] = append(found[collection], bson.M{field: n})
 			}
 		}
@@ -52,12 +68,7 @@ func (m *migration) keysOn(shard string) map[string][]bson.M {
 
 func TestReplayGoesOnBesideAShardThatIsFrozenOrDead(t *testing.T) {
 	m := migrate(t, setup{schema: roundTables, mongo: mongotest.Options{Shards: 2}})
-	var database struct{ Primary string }
-	m.ok(m.mongo.Admin.Database("config").Collection("databases").FindOne(t.Context(), bson.M{"_id": m.admin.Name()}).Decode(&database))
-	home, other := m.mongo.Sets[0], m.mongo.Sets[1]
-	if other.Name == database.Primary {
-		home, other = other, home
-	}
+	home, other := m.homeAndOther()
 	atHome, onOther, round := m.keysOn(home.Name), m.keysOn(other.Name), 0
 	replicate := func(healthy map[string][]bson.M) {
 		for range 2 {
