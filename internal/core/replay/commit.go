@@ -79,6 +79,7 @@ func (by party) commit(ctx context.Context, writes []side.Change, through side.P
 		}
 	}
 	batch := side.Batch{Lane: first.id, From: moves[0].From, To: moves[0].To, Changes: writes, With: moves[1:], Together: by.together, Passed: first.passing, Notes: by.notes, Divisible: by.divisible}
+	batch.Copying = first.feed.Copying != nil && first.feed.Copying.Load()
 	for _, l := range lanes[1:] {
 		batch.Passed = append(slices.Clip(batch.Passed), l.passing...)
 	}

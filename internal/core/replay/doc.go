@@ -35,7 +35,7 @@
 //
 // While a table is staged, a lane only notes the keys that change. Once the table has landed, a fetch reads those keys
 // again beside the lane, which goes on with the log. The lane holds the rows until it has passed what the read may have
-// seen, and merges in the changes that came meanwhile.
+// seen, and merges in the changes that came meanwhile. Those reads take from the copy's budget: see Rereads.
 //
 // # Rows that are refused
 //

@@ -67,6 +67,8 @@ type Batch struct {
 	Notes []Notes
 	// Divisible says that the caller can send less. A side that is short of room for the batch then fails with ErrTooLarge, and does not try again.
 	Divisible bool
+	// Copying says that the side is taking a copy, for whose loads it may keep the batch waiting some seconds.
+	Copying bool
 }
 
 // Moves lists all that the batch does to cursors.

@@ -18,7 +18,7 @@
 // For migration M, the control collection or else _tidemark.M holds:
 //
 //	M/guard/lane/STREAM/INDEX  a cursor, whether its lane is waiting for loads, and perhaps a bookmark
-//	M/guard/ticket/N           nothing but a counter
+//	M/guard/ticket/N           a counter, and in the first of each shard perhaps a Turn
 //	M/roll/, M/roll/twin/      the record of each Roll, at home alone
 //	M/stamp/                   the time of the latest barrier, at home alone
 //

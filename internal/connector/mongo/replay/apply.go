@@ -20,6 +20,10 @@ func (s *Receiver) Apply(ctx context.Context, batch side.Batch) error {
 	if len(batch.Changes) == 0 && len(batch.With) == 0 && len(batch.Notes) == 0 {
 		return s.moveCursor(ctx, batch)
 	}
+	return s.outsideTurns(ctx, batch, func() error { return s.apply(ctx, batch) })
+}
+
+func (s *Receiver) apply(ctx context.Context, batch side.Batch) error {
 	batch.Changes = lastKeyFirst(batch.Changes)
 	vacated := map[*record.Table]bool{}
 	err := s.ApplyUnder(ctx, batch, func(c *store.Collection) bool {

@@ -4,6 +4,9 @@
 // A batch is first sent in the cheapest way, with new rows as inserts and, on a sharded cluster, updates in groups. If
 // MongoDB refuses one of those, the batch is sent again as upserts.
 //
+// A load and a batch that write one key abort each other. The load shrinks, and waits for a lane that keeps losing. On a
+// starved shard it asks for a turn instead, in which the lanes stand back.
+//
 // # Markers
 //
 // A marker is a document with the key's _id and its round, which side.Pruner explains. Each batch lists its marked keys

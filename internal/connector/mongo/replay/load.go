@@ -23,6 +23,7 @@ import (
 var (
 	errHalve = errors.New("the transaction is to be tried in halves")
 	errYield = errors.New("a lane is losing its conflicts with loads")
+	errTurn  = errors.New("the transaction is to wait for the loads' turn")
 )
 
 func newLoadLimits(p side.Placement) map[int]*semaphore.Weighted {
@@ -146,44 +147,69 @@ func (l *loader) admitAny(v *store.View) error {
 	return nil
 }
 
-// store commits a part, after waiting while a lane is losing its conflicts with loads.
-func (l *loader) store(ctx context.Context, part part) error {
-	err, began := errYield, time.Now()
+// store commits a part, in as many pieces as its conflicts call for.
+func (l *loader) store(ctx context.Context, whole part) error {
+	first := time.Now()
+	err := l.storePiece(ctx, whole, first)
+	for rest, rows := whole.Entries, len(whole.Entries); ; {
+		if errors.Is(err, errHalve) {
+			rows = (rows + 1) / 2
+		} else if rest = rest[rows:]; err != nil || len(rest) == 0 {
+			return err
+		} else {
+			rows = min(max(rows, l.collection.LoadSize.Rows()), len(rest))
+		}
+		piece := whole
+		piece.Insertion = l.collection.InsertionOf(rest[:rows])
+		err = l.storePiece(ctx, piece, first)
+		piece.Release()
+	}
+}
+
+// storePiece commits some rows of a part that was first tried at some time. It waits while a lane is losing its conflicts with loads, or for the loads' turn.
+func (l *loader) storePiece(ctx context.Context, part part, first time.Time) error {
+	shard, began, granted := l.guard(part).Shard(), time.Now(), false
+	starved := func() bool {
+		return time.Since(began) < store.RetryLimit && l.side.turnsOn(shard).byTurns(time.Since(first))
+	}
+	err := errYield
 	for step := 0; errors.Is(err, errYield); step++ {
-		if err = l.commit(ctx, part, time.Since(began) < store.LongestYield); errors.Is(err, errYield) {
+		switch err = l.commit(ctx, part, !granted && time.Since(began) < store.LongestYield, starved); {
+		case errors.Is(err, errTurn):
+			l.collection.LoadSize.Restore()
+			if granted, err = l.side.awaitTurn(ctx, shard); !granted || step > 1 { // What is in the way may be a dead worker's.
+				l.side.Sessions.EvictAside(ctx)
+			}
+			err = cmp.Or(err, errYield)
+		case errors.Is(err, errYield):
 			if step == 0 { // Lanes that stand still cause no load a conflict.
 				l.collection.LoadSize.Adapt(true)
 			}
 			err = cmp.Or(retry.Sleep(ctx, min(max(time.Since(began)/8, store.FirstYieldStep), store.LongestYieldStep)), err)
 		}
 	}
-	if !errors.Is(err, errHalve) {
-		return err
-	}
-	for half := range slices.Chunk(part.Entries, (len(part.Entries)+1)/2) {
-		smaller := part
-		smaller.Insertion = l.collection.InsertionOf(half)
-		err := l.store(ctx, smaller)
-		if smaller.Release(); err != nil {
-			return err
-		}
-	}
-	return nil
+	return err
 }
 
-// commit runs one transaction, unless replay keeps writing among its rows.
-func (l *loader) commit(ctx context.Context, part part, yield bool) error {
+// commit runs one transaction, unless replay keeps writing among its rows. It asks starved whenever replay is in its way.
+func (l *loader) commit(ctx context.Context, part part, yield bool, starved func() bool) error {
 	var discarded, conflicts int
+	var lost bool
 	c, guards, rows := l.collection, l.side.Guards, len(part.Entries)
 	err := l.side.Run(ctx, store.Guarded{
 		AtHome: part.shard == placement.Home, Scope: store.Scope{Tables: []*record.Table{c.Table}}, Admit: l.admit, Refused: side.ErrNotPrepared,
 		Work: func(ctx context.Context, v *store.View) error {
+			if lost && starved() {
+				return errTurn
+			}
 			if rows > 2*c.LoadSize.Rows() || conflicts >= store.ConflictsBeforeHalving && rows > 1 {
 				return errHalve
 			}
 			g := l.guard(part)
-			if yield && !isCalm(c) {
-				if waits, err := guards.LaneWaits(ctx, g); waits || err != nil {
+			if yield && (!isCalm(c) || starved()) {
+				if waits, err := guards.LaneWaits(ctx, g); waits && starved() {
+					return errTurn
+				} else if waits || err != nil {
 					return cmp.Or(err, errYield)
 				}
 			}
@@ -192,6 +218,8 @@ func (l *loader) commit(ctx context.Context, part part, yield bool) error {
 				return err
 			}
 			discarded, err = l.write(ctx, v, part.Insertion, l.suspects(part.Entries, conflicts))
+			failure, ofWrite := errors.AsType[*documents.WriteError](err)
+			lost = store.HasCode(err, codeWriteConflict) || ofWrite && failure.HasErrorCode(codeWriteConflict)
 			if documents.IsDuplicate(err) && conflicts < store.ConflictsBeforeHalving { // the guess may have been wrong
 				err = store.ErrConflict
 			}

@@ -1,6 +1,8 @@
 package replay
 
 import (
+	"sync"
+
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/read"
@@ -16,6 +18,8 @@ type Receiver struct {
 
 	Hollows  Hollows
 	notebook notebook
+	// turns has the *turns of each shard.
+	turns sync.Map
 	// Loads admits the transactions of loads and wipes on each shard, by their rows.
 	Loads map[int]*semaphore.Weighted
 }

@@ -47,6 +47,9 @@ func (s *LoadSize) Weight(rows int) int64 {
 	return int64(min(max(rows*LoadRows/s.Rows(), LeastLoadWeight), LoadRows))
 }
 
+// Restore is for loads that have their shard to themselves.
+func (s *LoadSize) Restore() { s.cut.Store(0) }
+
 // Adapt settles where about one transaction in six has a conflict.
 func (s *LoadSize) Adapt(conflict bool) {
 	rows := s.Rows()
