@@ -47,7 +47,7 @@ func (t *trial) watchGrowth(ctx context.Context, m *tidemark) {
 	defer g.metrics.CloseIdleConnections()
 	for t.every > 0 && retry.Sleep(ctx, t.every) == nil {
 		looking, cancel := context.WithTimeout(ctx, lookTime)
-		err := errors.Join(g.addStatus(looking), g.addSource(looking), g.addOwnCollections(looking), g.addNodes(looking), g.addSurplus(looking))
+		err := errors.Join(g.addStatus(looking), g.addSource(looking), g.addNodes(looking), g.addOwnCollections(looking), g.addSurplus(looking))
 		if cancel(); err != nil {
 			fmt.Fprintf(&g.line, " # %.200q", err.Error())
 		}
