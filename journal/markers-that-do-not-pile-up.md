@@ -59,3 +59,6 @@ A gate that v0.7.0 opened keeps its lists at home until its first round, and its
 
 `TestRowsDeletedFromACopiedTableLeaveNoDocumentsWhileAnotherIsCopied` and `TestMarkersGoWhileTheirTableIsCopiedAndNoRowComesBack` run the real programs.
 `TestPlacement` has `MarkersLastTwoRounds`, `MarkersOfAnEarlierReleaseGo` and `ReplayPassesOverATableBeforeItsTurn`. `TestATableIsDueOnlyWhenItsTurnIsNear` has the order.
+`TestAChunkThatOutlastsItsMarkersIsReadAgain` has the worker's part.
+
+The second of these still passes if the gate refuses no old load, since a hold stops a worker before its scan and not after it. Only `MarkersLastTwoRounds` and the last test have a worker that wakes with deleted rows.

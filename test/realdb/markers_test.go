@@ -34,7 +34,7 @@ func TestRowsDeletedFromACopiedTableLeaveNoDocumentsWhileAnotherIsCopied(t *test
 	m.awaitCopying()
 }
 
-// The hold stops a chunk that is half read. Its rows are then deleted, and their markers go before it is loaded.
+// The rounds go on under the hold, so the scan that waits there is too old to be loaded when it ends.
 func TestMarkersGoWhileTheirTableIsCopiedAndNoRowComesBack(t *testing.T) {
 	m := prepare(t, setup{file: "max_rate: 100kB\n", schema: `
 		CREATE TABLE ledger (id bigint PRIMARY KEY, body text);

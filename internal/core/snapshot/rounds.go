@@ -15,9 +15,6 @@ func (w *Walk) SetRound(number uint64, low side.Positions) {
 	}
 }
 
-// Round returns the latest that has been set.
-func (w *Walk) Round() uint64 { return w.inRound(new(side.ScanRequest)) }
-
 // inRound returns the present round, and has a request read in it.
 func (w *Walk) inRound(request *side.ScanRequest) uint64 {
 	r := w.round.Load()

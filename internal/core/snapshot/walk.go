@@ -108,7 +108,13 @@ type stride struct {
 // RunDivided scans what remains, in chunks as request describes them, and does the shares of each. A share gives its room back as it ends,
 // so those that are slow hold only their own rows. After an error it may be run again, and repeats only the chunks that were in flight.
 func (w *Walk) RunDivided(ctx context.Context, reader side.Scanner, request side.ScanRequest, pace Pacer, divide Divider) error {
-	return w.run(ctx, reader, request, pace, dividedLead, divide)
+	// Rows that have waited too long, as under a hold, are read again. That is no failure if the walk has a later round for them.
+	for {
+		round := w.round.Load()
+		if err := w.run(ctx, reader, request, pace, dividedLead, divide); !errors.Is(err, side.ErrStaleLoad) || w.round.Load() == round {
+			return err
+		}
+	}
 }
 
 func (w *Walk) run(ctx context.Context, reader side.Scanner, request side.ScanRequest, pace Pacer, lead int, divide Divider) error {

@@ -3,7 +3,6 @@ package worker
 import (
 	"bytes"
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -129,13 +128,7 @@ func (w *worker) work(claim *task) func(context.Context) error {
 				return err
 			}
 		}
-		// Rows that have waited too long, as under a hold, are read again. That is no failure.
-		for {
-			round := walk.Round()
-			if err := walk.RunDivided(ctx, reader, request, reader.pace, reader.yielding(divide)); !errors.Is(err, side.ErrStaleLoad) || walk.Round() == round {
-				return err
-			}
-		}
+		return walk.RunDivided(ctx, reader, request, reader.pace, reader.yielding(divide))
 	}
 }
 

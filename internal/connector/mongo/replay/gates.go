@@ -37,30 +37,7 @@ func (s *Receiver) MoveGates(ctx context.Context, _ int, tables []*record.Table,
 			return err
 		}
 	}
-	err = s.Unblocked(ctx, store.AbandonedAfter, func() error {
-		if to.Step == side.GateWiped && s.Sharded() {
-			if err := s.shaper.Refit(ctx, tables, started); err != nil {
-				return err
-			}
-			if err := s.shaper.MoveWhole(ctx, tables); err != nil {
-				return err
-			}
-		}
-		if to.Step == side.GateClean {
-			if err := s.RemoveMarks(ctx, tables, s.admitIn(started.Generation)); err != nil {
-				return err
-			}
-		}
-		return store.InParallel(ctx, tables, func(ctx context.Context, t *record.Table) error {
-			err := s.doStep(ctx, s.CollectionOf(t), started)
-			if halt, ok := errors.AsType[*side.MigrationError](err); ok && halt.Table != "" {
-				return err
-			} else if err != nil && !errors.Is(err, store.ErrGateMoved) {
-				return fmt.Errorf("table %q: %w", t.Name, err)
-			}
-			return nil
-		})
-	})
+	err = s.Unblocked(ctx, store.AbandonedAfter, func() error { return s.doSteps(ctx, tables, started) })
 	if err != nil {
 		return err
 	}
@@ -160,6 +137,32 @@ func (s *Receiver) gateWrites(tables []*record.Table, stored map[string]store.Ga
 		writes = append(writes, mongo.NewUpdateManyModel().SetFilter(store.Doc("_id", store.Doc("$in", ids))).SetUpdate(store.Doc("$set", fields)))
 	}
 	return writes
+}
+
+// doSteps does the work of a step that has started.
+func (s *Receiver) doSteps(ctx context.Context, tables []*record.Table, started store.Gate) error {
+	if started.Step == side.GateWiped && s.Sharded() {
+		if err := s.shaper.Refit(ctx, tables, started); err != nil {
+			return err
+		}
+		if err := s.shaper.MoveWhole(ctx, tables); err != nil {
+			return err
+		}
+	}
+	if started.Step == side.GateClean {
+		if err := s.RemoveMarks(ctx, tables, s.admitIn(started.Generation)); err != nil {
+			return err
+		}
+	}
+	return store.InParallel(ctx, tables, func(ctx context.Context, t *record.Table) error {
+		err := s.doStep(ctx, s.CollectionOf(t), started)
+		if halt, ok := errors.AsType[*side.MigrationError](err); ok && halt.Table != "" {
+			return err
+		} else if err != nil && !errors.Is(err, store.ErrGateMoved) {
+			return fmt.Errorf("table %q: %w", t.Name, err)
+		}
+		return nil
+	})
 }
 
 func (s *Receiver) doStep(ctx context.Context, c *store.Collection, step store.Gate) error {

@@ -75,7 +75,8 @@ func awaitRereads(ctx context.Context, now schedule.Situation, tables []*record.
 		if due, err = stager.NotesDue(ctx, staged[0]); due == 0 {
 			staged = staged[1:]
 		} else if err == nil {
-			err = retry.Sleep(ctx, max(leastCountRest, lastCountRest*time.Since(began)))
+			next := time.Now().Add(lastCountRest * time.Since(began))
+			err = retry.Fixed(leastCountRest).Until(ctx, func() (bool, error) { return time.Now().After(next), nil })
 		}
 	}
 	return plan.Blame(err, false, 0)

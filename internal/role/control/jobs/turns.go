@@ -118,15 +118,21 @@ func (r *Runner) loadInTurn(ctx context.Context, now schedule.Situation, job pla
 }
 
 // every does a chore beside a copy's loads until ctx ends. They do not depend on it, so it fails only with an error that lasts.
-func (r *Runner) every(ctx context.Context, gap time.Duration, what string, chore func() error) error {
-	for retry.Sleep(ctx, gap) == nil {
+func (r *Runner) every(ctx context.Context, gap time.Duration, what string, chore func() error) (lasting error) {
+	began := time.Now()
+	_ = retry.Fixed(gap).Until(ctx, func() (bool, error) {
+		if time.Since(began) < gap { // A job that keeps beginning again must not do it each time.
+			return false, nil
+		}
 		err := chore()
 		if _, fault := errors.AsType[*plan.Fault](err); fault || side.Classify(err) != side.Passing {
-			return err
+			lasting = err
+		} else {
+			r.term.Note(ctx, what, err)
 		}
-		r.term.Note(ctx, what, err)
-	}
-	return nil
+		return lasting != nil, nil
+	})
+	return lasting
 }
 
 func (t *turns) made(tables []*record.Table) {
