@@ -10,20 +10,26 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/core/placement"
+	"github.com/tidemark/tidemark/internal/role/local"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
-// Each side is slowed, so that one lane falls behind on any machine. The writes go on through the move.
+// The cursors are at first those of a release that knew no widening. Each side is slowed, so that one lane falls behind on any machine. The writes go on through the move.
 func TestQuietTableThatTurnsHotIsWidenedInBothDirections(t *testing.T) {
+	earlier := clitest.Release(t, "v0.7.0")
 	var schema strings.Builder
 	for n := range placement.ManyTables {
 		fmt.Fprintf(&schema, "CREATE TABLE t%d (id bigint PRIMARY KEY, n bigint); INSERT INTO t%[1]d SELECT g, 0 FROM generate_series(1, 50) g;", n)
 	}
 	m := prepare(t, setup{schema: schema.String(), mongo: mongotest.Options{Shards: 2, Args: []string{"--setParameter", "enableTestCommands=1"}}})
 	m.ok(m.target.GrantZones(t.Context()))
+	m.restartAs(earlier, (*local.Node).Wipe)
+	m.asAdmin(pgtest.AllowEventTriggers)
 	m.start()
+	m.cli.Ready()
+	m.restartAs(clitest.Binary)
 	m.settle()
 	awaitMore := func(query func() int64) {
 		before := query()
