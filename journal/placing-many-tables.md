@@ -30,6 +30,8 @@ It uses a login with just the manual's privileges, shows that one without the tw
 
 ## A table that becomes busy
 
+Replay [now gives it more lanes by itself](a-quiet-table-that-turned-hot.md), in place of what follows.
+
 | Way on | Verdict |
 |---|---|
 | Move its keys to other lanes while replay runs | Not built. A key that moves to a lane which is further on misses the changes in between |

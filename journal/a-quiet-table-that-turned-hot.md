@@ -1,0 +1,70 @@
+# A quiet table that turned hot kept one lane
+
+**Found by** a reading of [the placement's own list](placing-many-tables.md) of what was left.
+
+**How it showed.** Among 100 tables or more, one that was quiet at `start` has one lane on each shard, and one on PostgreSQL. If it then took more than a lane can write, the lag grew until no switch was possible.
+The only cure was `recopy`, and with MongoDB live that began with a rollback, which the lag refused.
+
+**Cause.** A cursor stands for the keys of its lane, so the placement could never change. A key that moves to a lane which is further on misses the changes in between.
+
+## The designs
+
+| Design | Verdict |
+|---|---|
+| One lane writes a batch over several connections, and moves its cursor after | No. After a crash the standby is ahead of its cursor. The follower would convict sound rows, and the way back would lay an update over the wrong base |
+| A lane overlaps its batches, and commits them in order | No. On MongoDB the later transaction's snapshot conflicts with the earlier one's cursor |
+| No quiet tables at all | No. It gives up [30 µs a write](four-changes-to-replay-over-many-tables.md) on each side, and the migrations of v0.7.0 would still have to change over |
+| A new placement in the plan | No. Every reader of a cursor would need to know whether it was from before or after, also when a side or the record has been restored |
+| Spare bits of the cursor's count, each for a group of tables | No. It needs no new format, but one table with notes would hold back its whole group for the length of a copy |
+| **The cursors list the tables that are dealt by key** | Built |
+
+## The fix
+
+When all the lanes of a part are at one position, it does not matter which keys each has had. So a meeting brings them there, and one empty batch adds the table to all their cursors.
+That batch is the whole hand-over: it is atomic, it shuts out every other owner, and a restore brings back the list that belongs to the rows. The control nodes know nothing of it.
+
+- **The feed then ends, and a new one begins.** So no queue, trial, owed repair or unread version outlasts a key's move. A feed whose guess differs from the stored list ends before it writes or judges.
+- **The proof.** The new lane may be proven further than the old one was. So the lanes of such a part all count as proven only as far as the least.
+- **Suspects.** The leader asks the lane of the placement, and the worker passes each key on.
+- **Notes.** A staged table's notes lie with their lane. MongoDB's side refuses to widen a table that has any in that part, and the feed asks again.
+- **The drain** of a rollback without the target, and the two other readers of a key's cursor, go by the list.
+
+`recopy` no longer changes the placement.
+
+## When
+
+After five seconds in a row at a lag of 1 s, the feed looks at the part that is furthest behind. A quiet table is widened if it has two lanes' share of the feed's writes, or a sixteenth if that is less, and its lane carries twice what the part's others do.
+After 15 s, half that share and 1.5 times will do.
+
+Two first guesses were wrong.
+
+- **An eighth of the heaviest lane was enough, judged each second.** In a plain backlog of 300 tables on eight shards, tables with 0.3% to 0.7% of the changes were widened. Each new feed idled the machine for 3 s. Catching up fell from 147,000 changes a second to 82,000 with one, and 59,000 with three. `TestABacklogOfManyQuietTablesEndsNoFeed` has that shape. The backlog was not timed again.
+- **Each part ended the feed by itself.** A table on eight shards would have needed eight. A part now waits up to 5 s for the others.
+
+## What was measured
+
+MEASURED
+
+## Tests
+
+| Test | Fails without |
+|---|---|
+| `TestQuietTableThatTurnsHotGetsEveryLaneInBothDirections`, in the simulation, which counts each lane's share of the writes | The widening; passing suspects on |
+| `TestWideningOutlastsAFaultAtItsCommit`: a death before or after it, a lost answer, and a second owner | The comparison with the stored list |
+| `TestOneNewFeedWidensATableOnEveryShard` | The wait for the other parts |
+| `TestDrainGoesByTheLanesOfAWidenedTable` | The drain's use of the list |
+| `TestNotesStayWithTheLaneOfTheirKey`, on two shards | The refusal; the notes' use of the list |
+| `TestQuietTableThatTurnsHotIsWidenedInBothDirections`, on the real pair, in a migration that v0.7.0 began | Not tried |
+
+`TestTableTurnsHotInAStorm` adds the simulation's usual faults. Of 40 seeds under the first rule, none lost a write or gave a wrong verdict, and seed 31 missed the minute that the simulation allows for healing, by 2 s.
+Its log gave one change a call, and the hot table was twice truncated and copied again in chunks of five rows. Its lane, at 100 writes a second, needed 10 s under each new feed to write the 128 KiB that a judgement asks for.
+
+## Cost, and what is left
+
+- PostgreSQL's state goes to format 10, for one column. Each widening stops replay for about 3 s, and adds the table to each lane's batches until the next switch.
+- A switch makes new cursors, so the other direction finds the table anew.
+- A small table keeps its one shard, and gets only that shard's lanes, until MongoDB's balancer splits it. A table with `every_version` keeps one lane.
+- A staged table is not widened until its notes are settled.
+- A lane with less than 1.5 times the load of the others gets no help.
+- The worker's log names the table, and `status` does not.
+- The least proof is tested only as a function, and a load's search of both lanes' notes not at all.
