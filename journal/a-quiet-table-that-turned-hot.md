@@ -43,7 +43,9 @@ Two first guesses were wrong.
 
 ## What was measured
 
-MEASURED
+In the simulation, a table takes four times what one of eight lanes can write. Without the fix the lag stays at seconds, and no switch is accepted. With it the lag is under 1 s after 17 s forwards and 16 s back.
+
+On 32 cores, with a replica set of one member, about 20,000 updates a second of one small table **needed no help**: one lane carried them in each direction, at a typical lag of 0.15 and 0.20 s.
 
 ## Tests
 
