@@ -47,6 +47,17 @@ In the simulation, a table takes four times what one of eight lanes can write. W
 
 On 32 cores, with a replica set of one member, about 20,000 updates a second of one small table **needed no help**: one lane carried them in each direction, at a typical lag of 0.15 and 0.20 s.
 
+A second run had three secondary indexes, 101 tables and 80,000 writes a second of `peak-mixed`. In both runs we raised `hotTableShare` to 1, so that about 40% of the writes went to the hot table. Each is one run, and we have none without the fix.
+
+| After the table turned hot | Into MongoDB, during the copy | The way back |
+|---|---|---|
+| Widened after | 13 s | 9 s |
+| Changes a second: before; just after | 39,000 to 57,000; 146,000 to 171,000 | 41,000 to 53,000; 48,000 to 76,000 |
+| The greatest lag | 5.5 s | 2.6 s |
+| Under 1 s again after | **21 s** | **Not in the 21 s that the run had left.** It stayed at about 2 s |
+
+On the way back, 6.7 of the 8 lanes were idle in the looks with a lag, and the worker waited for the replica set's change stream. So no lane was the limit there, and **the cure's time on the way back is known only from the simulation.**
+
 ## Tests
 
 | Test | Fails without |
