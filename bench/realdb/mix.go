@@ -40,13 +40,7 @@ func throughTheMixedPeak(ctx context.Context, t *trial, m *tidemark, source rowS
 	if t.data.tables < leastMixedTables {
 		return fmt.Errorf("a mixed peak needs %d tables", leastMixedTables)
 	}
-	if err := throughThePeak(ctx, t, m, source, target); err != nil {
-		return err
-	}
-	// The clients have followed the rollback. The margin is for the age of the status itself.
-	const margin = 2 * time.Second
-	stopped := time.Now()
-	return m.await(ctx, func(s status) bool { return s.Ready && s.LagSeconds < (time.Since(stopped)-margin).Seconds() })
+	return throughThePeak(ctx, t, m, source, target)
 }
 
 // quietTables take no write until one turns hot during the copy, and the other just after the cutover. They are the last two that are usually large.

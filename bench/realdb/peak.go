@@ -49,6 +49,11 @@ const bumpEachFunction = `
 // throughThePeak keeps a steady load on all tables, with durable commits, from before start until after a rollback.
 // The stretch before start is the control, against which production's delays are to be read.
 func throughThePeak(ctx context.Context, t *trial, m *tidemark, source rowStore, target documentStore) (err error) {
+	defer func() {
+		if err == nil { // The gateway's writes go on after the rollback. This waits for the last to be replayed.
+			_, err = m.run(ctx, "verify")
+		}
+	}()
 	if _, err := t.app.Exec(ctx, bumpEachFunction); err != nil {
 		return err
 	}
