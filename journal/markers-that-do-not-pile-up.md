@@ -48,6 +48,24 @@ The guards' collection would have needed no making, but every barrier updates al
 
 A gate that v0.7.0 opened keeps its lists at home until its first round, and its old markers go when it closes.
 
+## Figures
+
+These are single runs with 10,000 inserts and deletes a second, and two shards. Those of the fix shared 8 cores under a load of 30 to 60, so their counts mean more than their times.
+
+| | Before | After |
+|---|---|---|
+| Documents of a copied outbox of 2,000 rows, after 40 s | 402,000 | 2,000 |
+| From the last row to the copy's end | 39 s, on 8 quiet cores | 1.3 s |
+| Markers in a table that is still loading, after 30, 50, 70 and 90 s | One for each delete, by the code | 202,000, 148,000, 234,000 and 309,000, of 900,000 deletes |
+| From its last row to the end of that copy of 100 s | Not run | 5.6 s |
+
+The goal was 5% of the copy. What is left at the end is two or three rounds' markers, however long the copy was.
+A round is 10 s plus its cleaning, which is our guess at why the count rose as the machine got busier. A target that removes markers more slowly than they come would still gather them.
+
+**Turns alone showed no gain in speed.** `realdb --shards 2 --members 3 --member-delay 10ms --standby --scale 1.4 --tables 150 --writes 10000 peak-large`, with three large tables, has no deletes.
+In one pair of runs on 32 cores the copy took 40.5 s before and 42.2 s after, and both were verified 46.5 s after it began. We had expected a gain from passing over the small tables.
+But their rows are about as many as the queue's lead, so they were probably opened almost at once. A larger copy, and the rounds' barriers under a peak, were not timed.
+
 ## What it costs, and what is left
 
 - An opening and a round each cost replay one barrier, and a closing two.
@@ -61,4 +79,4 @@ A gate that v0.7.0 opened keeps its lists at home until its first round, and its
 `TestPlacement` has `MarkersLastTwoRounds`, `MarkersOfAnEarlierReleaseGo` and `ReplayPassesOverATableBeforeItsTurn`. `TestATableIsDueOnlyWhenItsTurnIsNear` has the order.
 `TestAChunkThatOutlastsItsMarkersIsReadAgain` has the worker's part.
 
-The second of these still passes if the gate refuses no old load, since a hold stops a worker before its scan and not after it. Only `MarkersLastTwoRounds` and the last test have a worker that wakes with deleted rows.
+`TestMarkersGoWhileTheirTableIsCopiedAndNoRowComesBack` still passes if the gate refuses no old load, since a hold stops a worker before its scan and not after it. Only `MarkersLastTwoRounds` and the worker's test have a worker that wakes with deleted rows.
