@@ -37,4 +37,6 @@ It is only a hint, so a lost request or a dead worker costs time alone. A load t
 While loads ask, replay stands for up to a third of the time, and for up to 10 s at once. If that makes it fall behind, the loads are held for it and stop asking. Each shard gets one more small read a second during a copy.
 In a healthy copy on three members, under 12,000 writes a second, no worker was seen waiting for a turn.
 
+**Not measured:** the whole product on a starved server, before and after, and data of four times the caches. A slow majority alone did not make the earlier build's copy stand, nor did two busy cores under 5,000 writes a second. So the known issue stays.
+
 **Test.** `TestLoadsGetTheirShareBesideLanesThatNeverRest` loads nothing without the change.
