@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"context"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -11,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/side/memside"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 // versionsOn counts the versions that a side has had of the entries which belong on the second of the target's two shards.
@@ -64,40 +67,69 @@ func TestOneReaderGoesOnForTheShardsThatAnswer(t *testing.T) {
 	}
 }
 
+func die(o *operator, calls func(message) bool) { o.failing(calls, errReset) }
+
+// copyBeside stops shard 0 for a minute from the first load on. It returns an error if the other had a load left by then.
+func copyBeside(t *testing.T, stop func(*operator, func(message) bool), tableBytes int64) error {
+	s := settings{workers: 1, tableBytes: tableBytes, options: map[side.Role]memside.Options{side.Source: {Role: side.Source, ChunkRows: 1}, side.Target: {Role: side.Target, Shards: 2}}}
+	var lateLoad atomic.Pointer[string]
+	w := playScript(t, 1, s, func(o *operator) {
+		o.sleep(10 * time.Second)
+		var loading atomic.Bool
+		stop(o, func(m message) bool {
+			loading.CompareAndSwap(false, m.method == "Load")
+			return loading.Load() && m.to == string(side.Target) && (m.detail == "0" || strings.HasPrefix(m.detail, "0 ") || strings.HasPrefix(m.detail, "lane 0.0 "))
+		})
+		o.start()
+		o.insist("begin to load", loading.Load)
+		o.sleep(time.Minute)
+		o.ambush.Store(new(func(m message) {
+			if m.method == "Load" && strings.HasPrefix(m.detail, "1 ") {
+				lateLoad.Store(&m.detail)
+			}
+		}))
+		o.refuse.Store(nil)
+		o.insist("get ready", o.tend)
+		o.ambush.Store(nil)
+		o.settle()
+		o.end()
+	})
+	if w.violation != "" {
+		t.Fatalf("%s\n%s", strings.Join(w.story, "\n"), w.violation)
+	}
+	if late := lateLoad.Load(); late != nil {
+		return fmt.Errorf("the healthy shard had to wait for the load %q", *late)
+	}
+	return nil
+}
+
 func TestTheCopyGoesOnBesideAShardThatIsDeadOrFrozen(t *testing.T) {
-	for name, stop := range map[string]func(*operator, func(message) bool){
-		"dead": func(o *operator, calls func(message) bool) { o.failing(calls, errReset) }, "frozen": (*operator).hanging,
-	} {
+	for name, stop := range map[string]func(*operator, func(message) bool){"dead": die, "frozen": (*operator).hanging} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := settings{workers: 1, options: map[side.Role]memside.Options{side.Source: {Role: side.Source, ChunkRows: 1}, side.Target: {Role: side.Target, Shards: 2}}}
-			w := playScript(t, 1, s, func(o *operator) {
-				o.sleep(10 * time.Second)
-				var loading atomic.Bool
-				stop(o, func(m message) bool {
-					loading.CompareAndSwap(false, m.method == "Load")
-					return loading.Load() && m.to == string(side.Target) && (m.detail == "0" || strings.HasPrefix(m.detail, "0 ") || strings.HasPrefix(m.detail, "lane 0.0 "))
-				})
-				o.start()
-				o.insist("begin to load", loading.Load)
-				o.sleep(time.Minute)
-				var lateLoad atomic.Pointer[string]
-				o.ambush.Store(new(func(m message) {
-					if m.method == "Load" && strings.HasPrefix(m.detail, "1 ") {
-						lateLoad.Store(&m.detail)
-					}
-				}))
-				o.refuse.Store(nil)
-				o.insist("get ready", o.tend)
-				if late := lateLoad.Load(); late != nil {
-					o.violate("no progress", "the healthy shard had to wait for the load %q", *late)
-				}
-				o.settle()
-				o.end()
-			})
-			if w.violation != "" {
-				t.Errorf("%s\n%s", strings.Join(w.story, "\n"), w.violation)
+			if err := copyBeside(t, stop, 0); err != nil {
+				t.Error(err)
 			}
 		})
 	}
+}
+
+// sized is a side whose tables all seem to be of one size.
+type sized struct {
+	side.Store
+	bytes int64
+}
+
+func (s sized) Sizes(ctx context.Context) ([]side.Size, error) {
+	sizes, err := s.Store.Sizes(ctx)
+	for i := range sizes {
+		sizes[i].Bytes = s.bytes
+	}
+	return sizes, err
+}
+
+// The tables seem so large that they take turns.
+func TestTheCopyBeginsAnotherTableBesideADeadShard(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "a table's turn needs its gate open on every shard", "had to wait for the load", copyBeside(t, die, 1<<30))
 }

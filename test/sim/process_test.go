@@ -58,6 +58,9 @@ func (w *world) launch(name string) {
 		if err == nil && s.As.Loader != nil {
 			s.As.Claimer, s.As.Arranger = w.claimer, w.arranger
 		}
+		if err == nil && w.tableBytes > 0 {
+			s.Store = sized{s.Store, w.tableBytes}
+		}
 		return s, err
 	}
 	var run func()

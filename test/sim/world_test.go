@@ -57,6 +57,8 @@ type settings struct {
 	claimer side.Claimer
 	// arranger, if set, places the target's tables.
 	arranger side.Arranger
+	// tableBytes, if set, is the size that each table seems to have.
+	tableBytes int64
 
 	options map[side.Role]memside.Options
 	workers int
