@@ -165,6 +165,7 @@ func TestLookupOfRowsThatHaveTurnedLargeIsBounded(t *testing.T) {
 	}
 	span, err := f.side.ReadSpan(f.ctx, request, side.Range{})
 	f.require(err == nil && span.Crowded != nil, "a span holds %d rows, and gave %v", len(span.Entries), err)
+	request.Sample = false // Replay and the proof take a watermark.
 	for room, most := range map[*side.Room]int{side.NewRoom(16 << 20): 16 << 20, nil: side.MaxTxnBytes} {
 		request.Room = room
 		entries, _, err := f.side.Lookup(f.ctx, request)
