@@ -1,5 +1,7 @@
 # Replay begins beside a dead shard
 
+**Most of this was taken back, since it could hide a loss:** see [a restore that only a dead shard knows of](a-restore-that-only-a-dead-shard-knows-of.md). Replay again waits for every shard's cursors when it opens the log. Only the two changes that end a dead worker's transactions remain. The rest of this entry, with its figures, describes 3f04c9bd and d3fcee3b.
+
 **Found by** [the peak's faults](the-peak-on-separate-machines.md#with-faults). When a shard's primary and the worker that replayed were killed together, replay stood for 15 s on every shard.
 
 ## What the healthy shards waited for

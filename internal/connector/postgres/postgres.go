@@ -42,7 +42,6 @@ type Side struct {
 var (
 	_ side.Auditor     = (*Side)(nil)
 	_ side.Bookmarker  = (*Side)(nil)
-	_ side.Booter      = (*Side)(nil)
 	_ side.Gatherer    = (*Side)(nil)
 	_ side.Holder      = (*Side)(nil)
 	_ side.Keeper      = (*Side)(nil)

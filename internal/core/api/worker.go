@@ -102,8 +102,6 @@ type FeedReport struct {
 	SpoolLag *time.Duration `json:"spool_lag,omitempty"`
 	// Held says that it has spooled more of its stream since the last report, while its lanes wait for the cut.
 	Held bool `json:"held,omitempty"`
-	// Vetted is as in FeedOrder.
-	Vetted int64 `json:"vetted,omitempty"`
 	// Reread is set while its lanes have keys to read again, which changed during a table's load.
 	Reread *RereadReport `json:"reread,omitempty"`
 	Health
@@ -172,8 +170,6 @@ type FeedOrder struct {
 	Edge *side.Position `json:"edge"`
 	// EarlierEdge is, for replay, the one before. Up to it the side was live.
 	EarlierEdge side.Position `json:"earlier_edge,omitzero"`
-	// Vetted is that of bookmark.Evidence.
-	Vetted int64 `json:"vetted,omitempty"`
 	// Release is the position up to which no reader needs the stream.
 	Release side.Position `json:"release"`
 	// Pressed says that something waits for the proof, so the lanes must not put off reading back.

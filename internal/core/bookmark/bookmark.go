@@ -29,16 +29,9 @@ var errWentBack = errors.New("the bookmark is not where this reader left it, so 
 // Farthest returns the latest position that any lane of a stream has stored, and the latest commit that a bookmark must cover.
 // It leaves out the cursors of generations before since, which a restore of the standby has brought back.
 func Farthest(ctx context.Context, standby side.Side, stream int, since uint64) (stored side.Position, applied uint64, err error) {
-	found := make([]side.Cursors, standby.Layout().Shards)
-	for shard := 0; shard < len(found) && err == nil; shard++ {
-		found[shard], err = standby.Cursors(ctx, shard)
-	}
-	stored, applied = farthestOf(found, stream, since)
-	return stored, applied, err
-}
-
-func farthestOf(found []side.Cursors, stream int, since uint64) (stored side.Position, applied uint64) {
-	for _, cursors := range found {
+	for shard := 0; shard < standby.Layout().Shards && err == nil; shard++ {
+		var cursors side.Cursors
+		cursors, err = standby.Cursors(ctx, shard)
 		for lane, cursor := range cursors {
 			if lane.Stream != stream || cursor.Generation < since {
 				continue
@@ -46,7 +39,7 @@ func farthestOf(found []side.Cursors, stream int, since uint64) (stored side.Pos
 			stored, applied = side.Later(stored, cursor.Position), max(applied, appliedAt(cursor))
 		}
 	}
-	return stored, applied
+	return stored, applied, err
 }
 
 // Applied returns the latest commit that a bookmark must cover by some lanes' checkpoints, which outlast a restore of the standby.

@@ -19,12 +19,6 @@ type Bookmarker interface {
 	ReadKept(ctx context.Context, read func() error) (Positions, error)
 }
 
-// Booter is a Bookmarker whose log cannot go back while its server runs.
-type Booter interface {
-	// Boot names that run. It is never 0, and is another after any restart or failover.
-	Boot(ctx context.Context) (int64, error)
-}
-
 // ReadKept is Bookmarker.ReadKept for any side. Scans and lookups that have a watermark need none.
 func (s Side) ReadKept(ctx context.Context, read func() error) error {
 	if s.As.Bookmarker == nil {
@@ -42,8 +36,6 @@ type RollCaller interface {
 	// MarkWrites makes sure that CallRoll notices the loss of any write so far, and fails
 	// as that does. It is cheap while there is no such part.
 	MarkWrites(ctx context.Context) error
-	// Warm reads now what every lane needs of the part that has the rolls, so that this process could take up replay while that is down.
-	Warm(ctx context.Context) error
 }
 
 // MarkWrites comes between writes to a standby and the reads that prove them. A

@@ -35,7 +35,6 @@ type Capabilities struct {
 	Auditor    Auditor
 	Witnessed  Witnessed
 	Bookmarker Bookmarker
-	Booter     Booter
 	RollCaller RollCaller
 	Vetter     Vetter
 
@@ -85,7 +84,6 @@ func Of(store Store) Side {
 	c.Auditor, _ = store.(Auditor)
 	c.Witnessed, _ = store.(Witnessed)
 	c.Bookmarker, _ = store.(Bookmarker)
-	c.Booter, _ = store.(Booter)
 	c.RollCaller, _ = store.(RollCaller)
 	c.Vetter, _ = store.(Vetter)
 	c.Gatherer, _ = store.(Gatherer)

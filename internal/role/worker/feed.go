@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -46,8 +47,6 @@ type feed struct {
 	// edge is the latest order's.
 	edge        atomic.Pointer[side.Position]
 	earlierEdge side.Position
-	// vetted is that of bookmark.Evidence.
-	vetted atomic.Int64
 
 	mu          sync.Mutex
 	checkpoints []plan.Checkpoint
@@ -77,7 +76,6 @@ func (w *worker) obeyFeeds(ctx context.Context, orders []api.FeedOrder) {
 			f.reached, f.outlast = f.slowest(), f.outlaster(ctx, w)
 			f.rereads.Pacer, f.rereads.Spent = &w.pacer, w.spend
 			f.edge.Store(order.Edge)
-			f.vetted.Store(order.Vetted)
 			f.start(ctx, w, f.id.Name(f.state.Live), f.run)
 		}
 		f.edge.Store(order.Edge)
@@ -105,7 +103,7 @@ func (w *worker) settleFeeds(state *plan.State) {
 }
 
 // outlaster lets the lanes of one part fail while the others go on. The feed is not cut
-// off meanwhile, since they try again by themselves, and a new feed would begin at the slowest of them.
+// off meanwhile, since they try again by themselves, and no new feed could begin without them.
 func (f *feed) outlaster(ctx context.Context, w *worker) replay.Outlaster {
 	direction := f.scope.checker.Direction
 	lanes, layout := direction.Lanes(f.id), direction.Standby.Layout()
@@ -183,14 +181,15 @@ func (f *feed) open(ctx context.Context, from side.Side, request side.LogRequest
 	if f.id.Watch || from.As.Bookmarker == nil {
 		return from.OpenLog(ctx, request)
 	}
-	f.mu.Lock()
-	known := bookmark.Evidence{Since: f.state.OldestCursors(), Applied: max(bookmark.Applied(f.checkpoints), f.state.Bookmark), Vetted: f.vetted.Load()}
-	f.mu.Unlock()
-	log, vetted, err := bookmark.OpenForReplay(ctx, f.scope.checker.Direction, request, known)
-	if err == nil {
-		f.vetted.Store(vetted)
+	stored, applied, err := bookmark.Farthest(ctx, f.scope.checker.Direction.Standby, f.id.Stream, f.state.OldestCursors())
+	if err != nil { // it is not the live side's, and must not be blamed on it
+		return nil, fmt.Errorf("read replay's positions on the closed side: %s", err.Error())
 	}
-	return log, err
+	request.Farthest = func(context.Context) (side.Position, error) { return stored, nil }
+	f.mu.Lock()
+	applied = max(applied, bookmark.Applied(f.checkpoints), f.state.Bookmark)
+	f.mu.Unlock()
+	return bookmark.Open(ctx, from, request, stored, applied)
 }
 
 // prepare sets up a try from where the last one came to.
@@ -323,7 +322,7 @@ func (f *feed) report() api.FeedReport {
 	f.proof.Reach(plan.LeastProven(f.checkpoints))
 	report := api.FeedReport{Feed: f.id, Lanes: slices.Clone(f.checkpoints), Lag: f.lag.Age(), SpoolLag: f.near.Age(), ProofAge: f.proof.Age(), Fault: f.fault.Swap(nil), Held: f.held.Swap(false)}
 	reached, idle := f.reached, report.ProofAge != nil && f.overdue(*report.ProofAge) < troubleTime && !f.failedWithin(failureMemory)
-	f.reached, report.Vetted = f.slowest(), f.vetted.Load()
+	f.reached = f.slowest()
 	report.Reread = rereadReport(f.rereads.Look())
 	report.Health = f.health(f.reached != reached || idle || report.Held)
 	return report

@@ -25,8 +25,6 @@ type scope struct {
 	window  *snapshot.Window
 	looks   *semaphore.Weighted
 	copies  bottleneck
-	// warmed is the revision of the state under which the standby was last warmed.
-	warmed int64
 	// recordForeign makes foreign writes durable.
 	recordForeign func(context.Context, []plan.ForeignWrite) error
 }
@@ -47,20 +45,6 @@ func (w *worker) enter(ctx context.Context) bool {
 		w.scope = w.newScope(sides)
 	}
 	return sides != nil
-}
-
-// warm readies the worker to take up replay beside a shard that is down. In a copy its loads do that.
-func (w *worker) warm(ctx context.Context) {
-	warmer := w.scope.checker.Direction.Standby.As.RollCaller
-	if warmer == nil || w.scope.warmed == w.revision || !w.state.Working() || w.state.Copying() || w.state.Switch != nil {
-		return
-	}
-	w.scope.warmed = w.revision
-	w.running.Go(func() {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
-		_ = warmer.Warm(ctx) // A lane would read the same, and report it.
-	})
 }
 
 func (w *worker) open(ctx context.Context, state *plan.State) (*plan.Sides, error) {

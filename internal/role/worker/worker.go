@@ -182,7 +182,6 @@ func (w *worker) obey(ctx context.Context, orders api.Orders) {
 		w.scope.tracker.Announce(*orders.Front)
 	}
 	w.obeyFeeds(ctx, orders.Feeds)
-	w.warm(ctx)
 	for _, f := range w.feeds {
 		f.lull.Allow(orders.Idle || orders.WatchIdle && f.id.Watch)
 		f.hasten(orders.Haste)

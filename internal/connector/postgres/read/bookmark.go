@@ -3,7 +3,6 @@ package read
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/jackc/pglogrepl"
 
@@ -31,13 +30,6 @@ func (s *Reader) Bookmark(ctx context.Context, read uint64) (uint64, error) {
 	}
 	return mark, fmt.Errorf("%w: its log had been read to %v, and is another from about %v on, as after a restore or a failover to a standby that was behind",
 		side.ErrLostData, pglogrepl.LSN(read), max(left, pglogrepl.LSN(mark)))
-}
-
-// Boot implements side.Booter.
-func (s *Reader) Boot(ctx context.Context) (int64, error) {
-	var started time.Time
-	err := s.Slot.Pool.QueryRow(ctx, "SELECT pg_postmaster_start_time()").Scan(&started)
-	return started.UnixMicro(), err
 }
 
 // MoveBookmark implements side.Bookmarker.

@@ -15,8 +15,6 @@ type feed struct {
 	// Edge is as in api.FeedOrder. Progress that was saved without one gets it once the feed has caught up.
 	Edge        *side.Position `json:"edge"`
 	EarlierEdge side.Position  `json:"earlier_edge,omitzero"`
-	// Vetted is as in api.FeedOrder. Its loss costs only a wait for every shard.
-	Vetted int64 `json:"vetted,omitempty"`
 
 	owner                   *worker
 	lag, drainLag, proofAge reading
@@ -202,7 +200,7 @@ func (b *Board) Restart(job uint64, shard int, watchFrom side.Position, cursors 
 	watch.Lanes[0], watch.Edge = plan.Checkpoint{Proven: watchFrom}, &watchFrom
 	for lane, cursor := range cursors {
 		f := b.feeds[b.Direction.FeedOf(lane)]
-		f.Lanes[lane.Index%len(f.Lanes)], f.Vetted = plan.Checkpoint{Cursor: cursor, Proven: cursor.Position}, 0
+		f.Lanes[lane.Index%len(f.Lanes)] = plan.Checkpoint{Cursor: cursor, Proven: cursor.Position}
 		// A stream that has lost data gives out its positions again.
 		if f.Edge != nil && cursor.Position.Before(*f.Edge) {
 			f.Edge = &cursor.Position
@@ -245,7 +243,6 @@ func (b *Board) takeFeedReports(w *worker, report api.Report) (faults []Fault) {
 		if f.Edge == nil && f.Feed.Watch && r.ProofAge != nil {
 			f.Edge = new(f.Lanes[0].Proven)
 		}
-		f.Vetted = r.Vetted
 		f.lag.renew(r.Lag)
 		if f.drainLag.renew(r.Lag); r.Lag != nil && r.SpoolLag != nil && *r.SpoolLag < *r.Lag {
 			f.drainLag.renew(r.SpoolLag)
@@ -288,7 +285,7 @@ func (b *Board) feedOrders(w *worker) []api.FeedOrder {
 		if !b.waits(f) {
 			orders = append(orders, api.FeedOrder{
 				Feed: f.Feed, Lanes: slices.Clone(f.Lanes), Edge: f.Edge, EarlierEdge: f.EarlierEdge, Release: b.released[f.stream()],
-				Pressed: pressing || f.wantsProof(), Vetted: f.Vetted,
+				Pressed: pressing || f.wantsProof(),
 			})
 		}
 	}
