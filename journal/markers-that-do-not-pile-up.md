@@ -75,8 +75,8 @@ But their rows are about as many as the queue's lead, so they were probably open
 
 ## Tests
 
-`TestRowsDeletedFromACopiedTableLeaveNoDocumentsWhileAnotherIsCopied` and `TestMarkersGoWhileTheirTableIsCopiedAndNoRowComesBack` run the real programs.
+`TestRowsDeletedFromACopiedTableLeaveNoDocumentsWhileAnotherIsCopied` and `TestMarkersGoWhileTheirTableIsCopied` run the real programs.
 `TestPlacement` has `MarkersLastTwoRounds`, `MarkersOfAnEarlierReleaseGo` and `ReplayPassesOverATableBeforeItsTurn`. `TestATableIsDueOnlyWhenItsTurnIsNear` has the order.
 `TestAChunkThatOutlastsItsMarkersIsReadAgain` has the worker's part.
 
-`TestMarkersGoWhileTheirTableIsCopiedAndNoRowComesBack` still passes if the gate refuses no old load, since a hold stops a worker before its scan and not after it. Only `MarkersLastTwoRounds` and the worker's test have a worker that wakes with deleted rows.
+`TestMarkersGoWhileTheirTableIsCopied` still passes if the gate refuses no old load, since a hold stops a worker before its scan and not after it. Only `MarkersLastTwoRounds` and the worker's test have a worker that wakes with deleted rows.

@@ -34,8 +34,8 @@ func TestRowsDeletedFromACopiedTableLeaveNoDocumentsWhileAnotherIsCopied(t *test
 	m.awaitCopying()
 }
 
-// The rounds go on under the hold, so the scan that waits there is too old to be loaded when it ends.
-func TestMarkersGoWhileTheirTableIsCopiedAndNoRowComesBack(t *testing.T) {
+// The rounds go on under the hold. That stops a worker before its scan, so markersLastTwoRounds has the refusal of an old chunk.
+func TestMarkersGoWhileTheirTableIsCopied(t *testing.T) {
 	m := prepare(t, setup{file: "max_rate: 100kB\n", schema: `
 		CREATE TABLE ledger (id bigint PRIMARY KEY, body text);
 		ALTER TABLE ledger ALTER body SET STORAGE EXTERNAL;
