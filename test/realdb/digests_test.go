@@ -27,3 +27,17 @@ func TestSweepOfAStandbysDigestsDoubtsOnlyTheRowsThatDiffer(t *testing.T) {
 	m.cli.Run("verify", "--full")
 	m.awaitDrift(10)
 }
+
+// Only for the columns that PostgreSQL hashes one by one does MongoDB send hashes too.
+func TestSweepOnAStandbyStillHashesLongValues(t *testing.T) {
+	m := prepare(t, setup{schema: `
+		CREATE TABLE scans (id bigint PRIMARY KEY, body text); ALTER TABLE scans ALTER body SET STORAGE EXTERNAL;
+		INSERT INTO scans SELECT g, repeat(md5(g::text), 1000) FROM generate_series(1, 300) g; ANALYZE scans`})
+	standby := m.pg.NewStandby(t, "standby", "log_statement = all")
+	m.sourceURL += fmt.Sprint("&tidemark_standbys=127.0.0.1:", standby.Port)
+	m.start()
+	m.cli.Ready()
+	if !strings.Contains(standby.Log(), `sha256(pg_catalog.textsend(t."body"))`) {
+		t.Fatal("the standby hashed no long value, so MongoDB sent them all")
+	}
+}

@@ -20,7 +20,7 @@ func LongColumns(ctx context.Context, sides *plan.Sides, request side.ScanReques
 	if !sides.Hash() {
 		return nil, nil
 	}
-	request.MaxBytes, request.Hash = sampleBytes, nil
+	request.MaxBytes, request.Hash, request.Digests = sampleBytes, nil, false
 	sample, err := sides.Source.Scan(ctx, request)
 	if err != nil {
 		return nil, err
