@@ -63,6 +63,14 @@ To see where the speed stands, begin with [the peak on separate machines](the-pe
 - [What a switch over 900 tables waits for](switches-over-900-tables.md)
 - [The copy against dsync, and beyond the caches](the-copy-against-its-goals.md)
 - [The peak on separate machines](the-peak-on-separate-machines.md)
+- [The peak once more, with less waiting](the-peak-once-more.md)
+- [The mixed peak](the-mixed-peak.md)
+- [The size of a batch follows its time](the-size-of-a-batch.md)
+- [A lane that goes on before the majority showed no gain, and is left out](a-lane-goes-on-before-the-majority.md)
+- [Staged tables are loaded a few at a time, the quietest first](the-order-of-staged-tables.md)
+- [On a starved shard the loads get a turn](loads-get-a-turn.md)
+- [A copy owes a silent shard its rows](a-copy-owes-a-silent-shard.md)
+- [Replay begins beside a dead shard](replay-begins-beside-a-dead-shard.md)
 
 ### The way back
 
@@ -93,6 +101,7 @@ To see where the speed stands, begin with [the peak on separate machines](the-pe
 - [The scrub of a busy database keeps its pace](the-scrub-of-a-busy-database.md)
 - [A sweep that trailed the copy was built and taken out](the-sweep-trails-the-copy.md)
 - [The sweep waited for replay](the-sweep-waited-for-replay.md)
+- [A standby sends the sweep digests](a-sweep-of-digests.md)
 
 ### The throttle
 
@@ -388,6 +397,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [An older `mongorestore` brings back nothing of a table with claims](an-old-mongorestore-drops-a-table-with-claims.md)
 - [A failover undid what had been read ahead of the log](no-read-ahead-of-a-failover.md)
 - [The catalog's memo outlived a promotion](the-catalogs-memo-outlived-a-promotion.md)
+- [A restore that only a dead shard knows of](a-restore-that-only-a-dead-shard-knows-of.md)
 
 ### The row store and the document store
 
@@ -939,6 +949,13 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [An embedded row with no parent was dropped, and the cutover passed](a-child-with-no-parent-passed-the-cutover.md)
 - [A re-read deleted the last copy of a row that the source had lost](a-reread-deleted-the-last-copy.md)
 - [A grouped update crashed a router after a resharding](a-grouped-update-crashed-a-router.md)
+- [Markers that do not pile up](markers-that-do-not-pile-up.md)
+- [The second reading of a staged table ignored the throttle, and hid its errors](rereads-outside-the-throttle.md)
+- [A quiet table that turned hot kept one lane](a-quiet-table-that-turned-hot.md)
+- [A meeting of lanes could not split its batch](a-meeting-could-not-split-its-batch.md)
+- [Rows that turned large took a worker's memory, or stopped a lane](rows-that-turn-large.md)
+- [The log's reader left the standby, and replay stood still](the-reader-left-the-standby.md)
+- [A standby's digests hid the long columns](a-standbys-digests-hid-the-long-columns.md)
 
 ### Upgrades
 

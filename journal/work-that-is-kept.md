@@ -6,6 +6,7 @@ These commits are ancestors of the main line, but their changes are not in the p
 |---|---|---|
 | 8fb445ee | [A sweep that trails the copy](the-sweep-trails-the-copy.md) | None on one machine, and at the peak it took from replay |
 | c17e9284 | The first form of [a sweep that reads on](the-sweep-waited-for-replay.md) | 9.8 to 10.3 s, against 10.3 to 12.5 |
+| 29ff9fb5 | [A lane that goes on before the majority](a-lane-goes-on-before-the-majority.md) | None on one machine |
 | 721313c3 | Timers of the row store's reader that may be a millisecond late | None |
 | 7b2d02e1 | A gate inside the users' own role on MongoDB | It ends three leaks for those who hold such a role, at a cost that grows with the tables |
 | 56d16ec2 | A prototype of [a second login for rows](a-second-login-for-rows.md) | |
@@ -19,3 +20,5 @@ These are tools, and are not fit for the product.
 | a0317567, 1aec81f7, a82548da | Switches that turn each change to replay off, and a drill over 115 tables |
 | f5fbe24a | Switches and scripts that time the row store's reader |
 | 5c5a2af6 | The builds with which [the primary's p99](what-slows-the-primary.md) was timed |
+| c3b6cd40 | The harness that timed [the sweep's digests](a-sweep-of-digests.md) |
+| 4ffe0402 | A backlog over many tables, which timed [the size of a batch](the-size-of-a-batch.md) |
