@@ -57,3 +57,4 @@ The last forces MongoDB's two codes by a fail point. The conflict that only its 
 
 - The batch of a meeting cannot be cut, so it is still tried whole.
 - A size does not follow its feed to another worker.
+We tried to make the shards the limit by giving everything 16 cores, with three runs each of that commit and of the one before this change. All six met our limit of 110 s before they printed a figure.
