@@ -50,6 +50,19 @@ func TestStandbysDigestIsThatOfItsRowAndOfNoOther(t *testing.T) {
 	f.fails(err, catalog.ErrChanged)
 }
 
+// The digests of the surplus rows have all arrived when the scan hangs up, so no read fails and shows that it has.
+func TestScanThatHangsUpOnLargeRowsKeepsItsStandby(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), `
+		CREATE TABLE notes (id int PRIMARY KEY, body text);
+		INSERT INTO notes SELECT g, repeat('x', CASE WHEN g > 20 THEN 1000000 ELSE 200 END) FROM generate_series(1, 30) g`)
+	f.config.URL += fmt.Sprint("&tidemark_standbys=127.0.0.1:", f.server.NewStandby(t, "standby").Port)
+	f.side = f.open()
+	chunk, err := f.side.Scan(f.ctx, side.ScanRequest{Table: f.table("notes"), MaxBytes: 1 << 20, Digests: true})
+	f.ok(err)
+	f.require(chunk.Digest != nil && !chunk.Last && len(chunk.Entries) == 22, "%d rows, from the standby: %v", len(chunk.Entries), chunk.Digest != nil)
+}
+
 // neighboursOf returns rows that differ from one in a single value.
 func neighboursOf(row record.Row, columns int) (rows []record.Row) {
 	values := row.Values(nil, columns)

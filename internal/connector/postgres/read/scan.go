@@ -215,6 +215,7 @@ func (c *chunker) read(ctx context.Context, conn *pgxpool.Conn, limit int) error
 	}
 	if err = q.Read(result, &c.arena); err != nil {
 		conn.Conn().PgConn().Conn().Close()
+		defer conn.Conn().Close(ctx) // If the whole result had arrived, the driver would not notice.
 	}
 	_, closeErr := result.Close()
 	if errors.Is(err, errSurplus) {
