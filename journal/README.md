@@ -996,3 +996,4 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [The tests that had been made easier, run as they were](the-tests-that-were-made-easier.md)
 - [Four chance failures on 32 cores](four-chance-failures.md)
 - [A suite for eight cores](a-suite-for-eight-cores.md)
+- [The browser's own console failed a test](the-browsers-own-console-failed-a-test.md)

@@ -37,6 +37,10 @@ func (quietArranger) KeepStaged(context.Context, []*record.Table, bool) ([]strin
 	return nil, nil
 }
 
+func (quietArranger) Rounds(context.Context, []*record.Table, uint64) (map[string]side.Round, error) {
+	return nil, nil
+}
+
 // heat is a world whose sides take their time over each write of replay, and count them.
 type heat struct {
 	*operator

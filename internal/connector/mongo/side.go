@@ -40,7 +40,6 @@ type Side struct {
 }
 
 var (
-	_ side.Pruner       = (*Side)(nil)
 	_ side.Arranger     = (*Side)(nil)
 	_ side.Bookmarker   = (*Side)(nil)
 	_ side.Claimer      = (*Side)(nil)

@@ -21,7 +21,6 @@ type Capabilities struct {
 
 	// Only a target has these.
 	Loader     Loader
-	Pruner     Pruner
 	Arranger   Arranger
 	Indexer    Indexer
 	Claimer    Claimer
@@ -73,7 +72,6 @@ func Of(store Store) Side {
 	c.Spooler, _ = store.(Spooler)
 	c.Holder, _ = store.(Holder)
 	c.Loader, _ = store.(Loader)
-	c.Pruner, _ = store.(Pruner)
 	c.Arranger, _ = store.(Arranger)
 	c.Indexer, _ = store.(Indexer)
 	c.Claimer, _ = store.(Claimer)

@@ -47,6 +47,7 @@ func (p Placement) OneLane(t *record.Table, collides bool) bool {
 // Arranger is a target that has shards within one Layout shard.
 type Arranger interface {
 	Stager
+	Pruner
 	// KeepStaged puts what is still staged of some tables where only the operator drops it, and returns those places' names.
 	KeepStaged(ctx context.Context, tables []*record.Table, aborting bool) ([]string, error)
 	// Arrange changes nothing. It returns a placement for Config.Tables, which

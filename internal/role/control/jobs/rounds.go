@@ -20,7 +20,7 @@ const (
 
 // inRounds runs a copy's loads, and meanwhile has the target drop the markers that they no longer need: see side.Pruner.
 func (r *Runner) inRounds(ctx context.Context, now schedule.Situation, job plan.Job, load func(context.Context) error) error {
-	if now.Direction.Standby.As.Pruner == nil {
+	if now.Direction.Standby.As.Arranger == nil {
 		return load(ctx)
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -43,7 +43,7 @@ type roundStart struct {
 }
 
 func (r *Runner) nextRound(ctx context.Context, now schedule.Situation, job plan.Job, starts map[string]roundStart) error {
-	pruner, tables := now.Direction.Standby.As.Pruner, r.term.TablesOf(now, job)
+	pruner, tables := now.Direction.Standby.As.Arranger, r.term.TablesOf(now, job)
 	stored, err := pruner.Rounds(ctx, tables, job.ID)
 	if err != nil {
 		return plan.Blame(err, false, 0)

@@ -61,7 +61,9 @@ func (b *Browser) Load(url string, flags ...string) string {
 		b.t.Fatalf("load %s: %v\n%s", url, err, &log)
 	}
 	for _, line := range consoleLine.FindAll(log.Bytes(), -1) {
-		b.t.Errorf("%s wrote to the console: %s", url, line)
+		if !bytes.Contains(line, []byte(`", source: chrome://`)) { // The browser's own pages write there too.
+			b.t.Errorf("%s wrote to the console: %s", url, line)
+		}
 	}
 	return string(document)
 }
