@@ -30,7 +30,7 @@ func (f *fixture) slotCreation() string {
 }
 
 func TestStateOfAnEarlierFormatIsUpgradedInPlace(t *testing.T) {
-	for _, format := range []string{"format1", "format2", "format3", "format4", "format5", "format7", "format8"} {
+	for _, format := range []string{"format1", "format2", "format3", "format4", "format5", "format7", "format8", "format9"} {
 		t.Run(format, func(t *testing.T) { upgradeInPlace(t, format) })
 	}
 }
