@@ -46,7 +46,9 @@ type heat struct {
 	*operator
 	// atWidening, if set, stands in for the delivery of the next batch that widens a table.
 	atWidening atomic.Pointer[func(worker *process, deliver func() error) error]
-	stamp      int64
+	// widenedAt is the position of the latest such batch, and readFrom that from which replay next read a log.
+	widenedAt, readFrom atomic.Pointer[side.Position]
+	stamp               int64
 
 	mu     sync.Mutex
 	byLane [hotLanes]int
@@ -99,7 +101,12 @@ func (h *heat) hook(next memside.Hook) memside.Hook {
 			}
 		}
 		h.mu.Unlock()
+		if request, _ := call.Request.(side.LogRequest); request.Replayed != nil {
+			h.readFrom.CompareAndSwap(nil, &request.After)
+		}
 		if batch.To.Wide != batch.From.Wide {
+			h.widenedAt.Store(&batch.To.Position)
+			h.readFrom.Store(nil)
 			if do := h.atWidening.Swap(nil); do != nil {
 				return (*do)(h.processOf(call.Process), func() error { return deliver(h.ctx) })
 			}
@@ -157,6 +164,18 @@ func TestQuietTableThatTurnsHotGetsEveryLaneInBothDirections(t *testing.T) {
 		}
 		h.insist("find the drift", func() bool { status, _ := h.status(); return status.Drift == warmIDs })
 		h.insist("repair", func() bool { h.tend(); h.dismissForeign(); status, _ := h.status(); return status.Drift == 0 })
+	})
+}
+
+// Where the log is what limits replay, each second of reading it again adds several to the time that a backlog takes.
+func TestFeedAfterAWideningReadsNoChangeAgain(t *testing.T) {
+	calmHeat(t, func(h *heat) {
+		h.widenedAt.Store(nil)
+		defer h.flood()()
+		h.insist("spread the hot table", h.cured)
+		if at, from := h.widenedAt.Load(), h.readFrom.Load(); at == nil || from == nil || *from != *at {
+			t.Errorf("the table was widened at %v, and the next feed read from %v", at, from)
+		}
 	})
 }
 

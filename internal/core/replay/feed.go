@@ -32,6 +32,8 @@ type Follower interface {
 	// Turn is called between batches. If rewrite is not nil, the standby holds
 	// exactly the changes given so far.
 	Turn(ctx context.Context, rewrite Rewrite) error
+	// Prove is a turn in which the follower checks all that it has been given, without delay.
+	Prove(ctx context.Context, rewrite Rewrite) error
 	// Hurry says that a switch waits for the lane to pass a position.
 	Hurry(through side.Position)
 	// Wake signals that the follower wants a turn.

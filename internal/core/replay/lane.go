@@ -87,11 +87,7 @@ func (l *lane) run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		var rewrite Rewrite
-		if l.read == l.cursor.Position {
-			rewrite = l.rewrite
-		}
-		if err := l.follower.Turn(ctx, rewrite); err != nil {
+		if err := l.follower.Turn(ctx, l.rewriter()); err != nil {
 			return err
 		}
 		if more, err := l.reread(ctx); err != nil {
@@ -269,6 +265,14 @@ func (l *lane) commitAlone(ctx context.Context, by party, writes []side.Change, 
 		err = errCollided
 	}
 	return refused, err
+}
+
+// rewriter returns nil while the standby holds changes that the follower has yet to be shown.
+func (l *lane) rewriter() Rewrite {
+	if l.read != l.cursor.Position {
+		return nil
+	}
+	return l.rewrite
 }
 
 func (l *lane) rewrite(ctx context.Context, changes []side.Change) ([]side.Rejection, error) {

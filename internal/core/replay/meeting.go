@@ -34,18 +34,20 @@ var errCollided = errors.New("a row collides with another")
 // then refuses is truly a row that it cannot hold.
 type meeting struct {
 	part *part
-	// agreed is closed once goal is set, and over once refused, taken and err are.
-	agreed, over chan struct{}
-	refused      []side.Rejection
+	// agreed is closed once goal is set, and end is passed once refused, taken and widening are.
+	agreed  chan struct{}
+	end     *barrier
+	refused []side.Rejection
 	// taken is the most repairs of one lane that the batch had.
 	taken int
-	err   error
+	// widening, if set, keeps the lanes at the goal for a table to be widened.
+	widening *barrier
 
 	mu sync.Mutex
-	// absent counts the lanes that have yet to arrive, and busy those that have yet to finish.
-	absent, busy int
-	goal         side.Position
-	shares       []share
+	// absent counts the lanes that have yet to arrive.
+	absent int
+	goal   side.Position
+	shares []share
 }
 
 // share is a lane's part of the joint batch.
@@ -58,15 +60,26 @@ type share struct {
 
 // call returns the meeting that is being called, which it starts if there is none.
 func (p *part) call() *meeting {
-	p.meeting.CompareAndSwap(nil, &meeting{part: p, agreed: make(chan struct{}), over: make(chan struct{}), absent: len(p.lanes), busy: len(p.lanes)})
+	p.meeting.CompareAndSwap(nil, &meeting{part: p, agreed: make(chan struct{}), end: newBarrier(len(p.lanes)), absent: len(p.lanes)})
 	for _, l := range p.lanes {
 		l.queue.pushed.Raise()
 	}
 	return p.meeting.Load()
 }
 
-// attend takes the lane to the meeting's goal. It has taken batch from its queue, and has yet to apply it.
+// attend takes the lane through a meeting. It has taken batch from its queue, and has yet to apply it.
 func (l *lane) attend(ctx context.Context, m *meeting, batch segment) error {
+	if err := l.reachGoal(ctx, m, batch); err != nil || m.widening == nil {
+		return err
+	}
+	// The next feed reads the log from the proof, and writes nothing until it is back here.
+	if err := l.follower.Prove(ctx, l.rewriter()); err != nil {
+		return err
+	}
+	return m.widening.pass(ctx, func() error { return l.feed.widen(ctx, l.part, m.goal) })
+}
+
+func (l *lane) reachGoal(ctx context.Context, m *meeting, batch segment) error {
 	if err := m.arrive(ctx, side.Later(batch.through, l.cursor.Position)); err != nil {
 		return err
 	}
@@ -155,36 +168,19 @@ func (m *meeting) arrive(ctx context.Context, reach side.Position) error {
 // finish waits for the end of the meeting. The last lane to call it commits the shares.
 func (m *meeting) finish(ctx context.Context, f *Feed, own ...share) error {
 	m.mu.Lock()
-	m.shares, m.busy = append(m.shares, own...), m.busy-1
-	last := m.busy == 0
+	m.shares = append(m.shares, own...)
 	m.mu.Unlock()
-	if !last {
-		if err := wait(ctx, m.over); err != nil && m.abandon(err) {
-			return err
+	return m.end.pass(ctx, func() (err error) {
+		if m.shares != nil {
+			err = m.commit(ctx, f)
 		}
-		<-m.over
-		return m.err
-	}
-	if m.shares != nil && m.err == nil {
-		m.err = m.commit(ctx, f)
-	}
-	if m.err == nil {
-		m.err = f.widen(ctx, m.part, m.goal)
-	}
-	m.part.contention.met(len(m.part.lanes))
-	m.part.meeting.Store(nil)
-	close(m.over)
-	return m.err
-}
-
-// abandon keeps the shares from being committed, unless that has begun. The commit uses the lanes, so none may then go on before it ends.
-func (m *meeting) abandon(why error) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.busy > 0 {
-		m.err = why
-	}
-	return m.busy > 0
+		if err == nil && m.part.busy.Load() != nil {
+			m.widening = newBarrier(len(m.part.lanes))
+		}
+		m.part.contention.met(len(m.part.lanes))
+		m.part.meeting.Store(nil)
+		return err
+	})
 }
 
 // commit commits the shares, with all their repairs if those fit together. Finding out which do is slow, since a chain of

@@ -154,9 +154,6 @@ func (f *Feed) widen(ctx context.Context, p *part, at side.Position) error {
 	for _, table := range *busy {
 		by.widens = by.widens.With(table)
 	}
-	for _, l := range p.lanes {
-		l.passing = nil // the meeting has committed those
-	}
 	err := by.commit(ctx, nil, at)
 	if p.busy.Store(nil); errors.Is(err, side.ErrBlocked) { // by notes, which their own lane must settle first
 		return nil

@@ -261,6 +261,19 @@ func (f *Follower) Turn(ctx context.Context, rewrite replay.Rewrite) error {
 	return nil
 }
 
+// Prove implements replay.Follower. It takes two audits at most: the one under way, and one of the rest.
+func (f *Follower) Prove(ctx context.Context, rewrite replay.Rewrite) error {
+	for i := 0; i < 2 && f.Proven().Before(f.through); i++ {
+		if f.audit == nil {
+			f.startAudit(ctx)
+		}
+		if err := f.endAudit(ctx, rewrite); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func closed(c <-chan struct{}) bool {
 	select {
 	case <-c:

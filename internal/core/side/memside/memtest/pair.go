@@ -206,6 +206,7 @@ func (noFollower) Hurry(side.Position)                                          
 func (noFollower) Replacing(context.Context, []side.Change, replay.Rewrite) error { return nil }
 func (noFollower) Applied([]side.Change, []side.Rejection, side.Position)         {}
 func (noFollower) Turn(context.Context, replay.Rewrite) error                     { return nil }
+func (noFollower) Prove(context.Context, replay.Rewrite) error                    { return nil }
 func (noFollower) Wake() <-chan struct{}                                          { return nil }
 
 // Accuse is a plan.Accuser that keeps the suspects for Accused.
