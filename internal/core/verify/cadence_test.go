@@ -160,3 +160,18 @@ func TestWhatAnEarlierOwnerAppliedIsNotPutOffAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyACleanReadBackCountsBeforeTheLanesNextTurn(t *testing.T) {
+	for id, unproven := range map[int64]uint64{1: 0, -1: 1} { // the standby has lost -1
+		withBusyLane(t, 1, func(t *testing.T, l *busyLane) {
+			time.Sleep(time.Second)
+			l.commit++
+			put := side.Change{Kind: side.Put, Table: l.tables[0], Key: l.p.Key(id), Row: l.p.Row(id, 1), Position: side.Position{Commit: l.commit}}
+			l.f.Applied([]side.Change{put}, nil, side.EndOf(l.commit))
+			l.p.Must(l.f.Turn(t.Context(), noRewrite))
+			if synctest.Wait(); l.unproven() != unproven {
+				t.Errorf("key %d leaves %d batches unproven, not %d", id, l.unproven(), unproven)
+			}
+		})
+	}
+}

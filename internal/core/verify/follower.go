@@ -301,6 +301,7 @@ func (f *Follower) startAudit(ctx context.Context) {
 	}
 	families := slices.Collect(maps.Values(f.families))
 	clear(f.families)
+	proves := f.inquiry == nil
 	go func() {
 		defer f.wake.Raise()
 		defer close(a.done)
@@ -309,6 +310,10 @@ func (f *Follower) startAudit(ctx context.Context) {
 		}
 		if a.err == nil {
 			a.inquiry, a.err = f.checker.inquire(ctx, families)
+		}
+		// The lane's next turn may be a whole batch away, and a new feed would read all this again.
+		if proves && a.err == nil && len(a.doubted)+len(a.inquiry.suspects) == 0 {
+			f.proven.Store(new(side.Later(f.Proven(), a.through)))
 		}
 	}()
 }
