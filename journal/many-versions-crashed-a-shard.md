@@ -12,7 +12,7 @@ By reading, an entry of a unique index has such a chain too, when rows take one 
 
 - Within a transaction the gateway replaces a version by the next, unless the table keeps every version, a unique value changes, or a check may refuse it.
 - A group ends before the transaction that would pass the limit. One that passes it alone gets `too_large`, with nothing written.
-- A lane cuts its batch there. In a meeting it first commits alone what does not fit. A row that collides in that stretch is put on record and repaired, since the other lanes cannot join it short of the goal.
+- A lane cuts its batch there. In a meeting it first commits alone what does not fit. A row that collides in that stretch is put on record and repaired, since the other lanes cannot join it short of the goal. [That gave false drift](a-lane-could-not-reach-its-meeting.md), and the lanes now stay closer.
 - The benchmark's peak again has hundreds of updates of a hot key in a transaction across shards, now through the gateway. Each takes 20 other keys along. The rest stay with the plain driver, whose rate the peak is there to measure.
 
 **Options that were dropped.**

@@ -110,7 +110,8 @@ func (by party) commit(ctx context.Context, writes []side.Change, through side.P
 		return err
 	}
 	for i, l := range lanes {
-		l.cursor, l.committed = moves[i].To, started
+		l.committed = started
+		l.moveTo(moves[i].To)
 		l.feed.advance(l.number, l.cursor)
 	}
 	return nil

@@ -7,6 +7,7 @@
 // The receiving side takes a batch only if it starts from the stored cursor, so
 // it does not matter how many processes believe that they own a lane.
 // Lanes wait for each other only when their rows collide on a unique value, or to give a table that has turned busy more of them: see meeting.
+// So that they can, none goes further than the one with the most versions of a key can come in one commit: see stride.
 // A shard that is slow or down delays no other's lanes: see part, spill and Outlaster.
 //
 // # The size of a batch

@@ -33,6 +33,7 @@ type lane struct {
 	id       side.Lane
 	shard    int
 	queue    *queue
+	stride   stride
 	follower Follower
 	seen     coalescer
 	owed     map[side.RowID]owed
@@ -66,6 +67,7 @@ func newLane(feed *Feed, part *part, number int, id side.Lane) *lane {
 		queue: newQueue(feed.Sizes.of(number, standby, id, lanes)), follower: feed.Followers[number], seen: coalescer{}, owed: map[side.RowID]owed{},
 		absent: absentRows{}, mostRoots: firstRoots, interval: BatchInterval(feed.Direction), spacing: newSpacing(feed.Config),
 		cursor: feed.Checkpoints[number].Cursor, read: feed.Start(),
+		stride: stride{most: standby.MostVersions, cursor: feed.Checkpoints[number].Cursor.Position},
 	}
 }
 
@@ -74,7 +76,7 @@ func (l *lane) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l.cursor = stored
+	l.moveTo(stored)
 	l.follower.Inherit(stored.Position)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -106,14 +108,21 @@ func (l *lane) run(ctx context.Context) error {
 	}
 }
 
+// moveTo takes in a cursor that the standby has stored.
+func (l *lane) moveTo(cursor side.Cursor) {
+	if l.cursor = cursor; l.stride.pass(cursor.Position) {
+		l.part.wake()
+	}
+}
+
 // due returns the time until the next batch.
 func (l *lane) due() time.Duration {
 	switch {
 	case l.part.meeting.Load() != nil || l.cursor.Generation < l.feed.Orders.generation():
 		return 0
-	case l.queue.empty():
+	case l.queue.empty() || l.atHorizon():
 		return idleInterval - time.Since(l.committed)
-	case l.queue.pressing() || l.read.Before(l.cursor.Position):
+	case l.queue.pressing() || l.stride.end.Load() != nil || l.read.Before(l.cursor.Position):
 		return 0
 	}
 	gap := l.spacing.gap()
@@ -162,16 +171,12 @@ func (l *lane) stored(ctx context.Context) (side.Cursor, error) {
 
 // step applies the next batch, or an empty one if nothing has queued.
 func (l *lane) step(ctx context.Context) error {
-	batch, ok := l.queue.take()
+	batch, ok := l.take()
 	if !ok {
 		batch.through = l.read
 	}
 	if batch = l.skipApplied(batch); ok && !l.cursor.Position.Before(batch.through) {
 		return nil
-	}
-	batch, later := l.withinVersions(batch)
-	if len(later.changes) > 0 {
-		l.queue.putBack(later)
 	}
 	batch = l.withinRoots(batch)
 	by, began := l.alone(), time.Now()

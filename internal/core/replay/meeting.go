@@ -61,9 +61,7 @@ type share struct {
 // call returns the meeting that is being called, which it starts if there is none.
 func (p *part) call() *meeting {
 	p.meeting.CompareAndSwap(nil, &meeting{part: p, agreed: make(chan struct{}), end: newBarrier(len(p.lanes)), absent: len(p.lanes)})
-	for _, l := range p.lanes {
-		l.queue.pushed.Raise()
-	}
+	p.wake()
 	return p.meeting.Load()
 }
 

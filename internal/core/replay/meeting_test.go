@@ -220,43 +220,57 @@ func TestRingOfMoreRepairsThanTheLanesKeepIsMadeTogether(t *testing.T) {
 	knownbug.Expect(t, "unique values that have gone round very many rows cannot be repaired", "not repaired", repairRing(t, 8400))
 }
 
-// Two rows swap a value in one transaction with many others, and the standby takes only a few writes at once.
+// swapAmongMany has two rows swap a value in one transaction with many others, while the standby takes only so many
+// writes at once. It returns how many rows went on record.
+func swapAmongMany(t *testing.T, most int) (accused int) {
+	uniqueStory(t, func(t *testing.T, p *memtest.Pair) {
+		a, b := apart(p)
+		var met atomic.Bool
+		p.Target.Intercept(func(ctx context.Context, call memside.Call, deliver func(context.Context) error) error {
+			batch, _ := call.Request.(side.Batch)
+			if len(batch.Changes) > most && met.Load() {
+				return side.ErrTooLarge
+			}
+			err := deliver(ctx)
+			if _, rejected := errors.AsType[*side.RejectedError](err); rejected {
+				met.Store(true)
+			}
+			return err
+		})
+		ended := own(t, p)
+		p.Do(p.PutOp(a, 10), p.PutOp(b, 20))
+		time.Sleep(aWhile)
+		ops := []record.Op{p.PutOp(a, 20), p.PutOp(b, 10)}
+		for id := int64(100); id < 300; id++ {
+			ops = append(ops, p.PutOp(id, id))
+		}
+		p.Do(ops...)
+		p.Put(300, 300)
+		time.Sleep(aWhile)
+		if len(ended) > 0 {
+			t.Fatalf("with %d writes in a commit, the feed ended: %v", most, <-ended)
+		}
+		for id := int64(100); id <= 300; id++ {
+			wantHistory(t, p, id, id)
+		}
+		accused = len(p.Accused())
+	})
+	return accused
+}
+
 func TestAMeetingThatIsTooLargeForOneCommitGoesOnInPieces(t *testing.T) {
 	// Each lane has about 50 writes. Those fit one commit of their own only in the first case, and then not the joint one.
 	for _, most := range []int{70, 10} {
-		uniqueStory(t, func(t *testing.T, p *memtest.Pair) {
-			a, b := apart(p)
-			var met atomic.Bool
-			p.Target.Intercept(func(ctx context.Context, call memside.Call, deliver func(context.Context) error) error {
-				batch, _ := call.Request.(side.Batch)
-				if len(batch.Changes) > most && met.Load() {
-					return side.ErrTooLarge
-				}
-				err := deliver(ctx)
-				if _, rejected := errors.AsType[*side.RejectedError](err); rejected {
-					met.Store(true)
-				}
-				return err
-			})
-			ended := own(t, p)
-			p.Do(p.PutOp(a, 10), p.PutOp(b, 20))
-			time.Sleep(aWhile)
-			ops := []record.Op{p.PutOp(a, 20), p.PutOp(b, 10)}
-			for id := int64(100); id < 300; id++ {
-				ops = append(ops, p.PutOp(id, id))
-			}
-			p.Do(ops...)
-			p.Put(300, 300)
-			time.Sleep(aWhile)
-			if len(ended) > 0 {
-				t.Fatalf("with %d writes in a commit, the feed ended: %v", most, <-ended)
-			}
-			for id := int64(100); id <= 300; id++ {
-				wantHistory(t, p, id, id)
-			}
-			if accused := p.Accused(); len(accused) != 2 {
-				t.Errorf("%v are to be repaired, and not the two that swapped", accused)
-			}
-		})
+		if accused := swapAmongMany(t, most); accused != 2 {
+			t.Errorf("%d rows are to be repaired, and not the two that swapped", accused)
+		}
 	}
+}
+
+func TestAMeetingThatIsTooLargeForOneCommitAccusesNoSoundRow(t *testing.T) {
+	var verdict error
+	if swapAmongMany(t, 10) > 0 {
+		verdict = errors.New("sound rows are on record")
+	}
+	knownbug.Expect(t, "a meeting that must go in pieces gives up the rows that collide on the way", "on record", verdict)
 }

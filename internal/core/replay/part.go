@@ -2,7 +2,6 @@ package replay
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -46,11 +45,31 @@ func (p parcel) bytes() (total int) {
 }
 
 // deliver queues a parcel on the lanes, and waits until each has room for another.
-func (p *part) deliver(ctx context.Context, next parcel) (err error) {
+// All get theirs first, since a full one may be waiting at the horizon for any other.
+func (p *part) deliver(ctx context.Context, next parcel) error {
 	for i, l := range p.lanes {
-		err = errors.Join(err, l.queue.push(ctx, next[i]))
+		if l.stride.add(next[i]) {
+			l.queue.pushed.Raise()
+		}
 	}
-	return err
+	for i, l := range p.lanes {
+		l.queue.push(next[i])
+	}
+	for _, l := range p.lanes {
+		for l.queue.full() {
+			if err := wait(ctx, l.queue.taken); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// wake has each lane look at what is due.
+func (p *part) wake() {
+	for _, l := range p.lanes {
+		l.queue.pushed.Raise()
+	}
 }
 
 // hand gives each part its share of a parcel for all the feed's lanes, and waits until the reader may go on.

@@ -1,7 +1,6 @@
 package replay
 
 import (
-	"context"
 	"math"
 	"slices"
 	"sort"
@@ -74,8 +73,7 @@ func newQueue(size *batchSize) *queue {
 	return &queue{batchBytes: size.usual, size: size, pushed: chansync.NewSignal(), taken: chansync.NewSignal()}
 }
 
-// push adds a segment, and then waits until there is room for another.
-func (q *queue) push(ctx context.Context, s segment) error {
+func (q *queue) push(s segment) {
 	q.mu.Lock()
 	last, wasHollow := len(q.batches)-1, q.bytes == 0
 	if last >= 0 && q.batches[last].bytes+s.bytes <= q.batchBytes {
@@ -88,14 +86,6 @@ func (q *queue) push(ctx context.Context, s segment) error {
 	if last < 0 || wasHollow && s.bytes > 0 || q.pressing() {
 		q.pushed.Raise()
 	}
-	for q.full() {
-		select {
-		case <-q.taken:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return nil
 }
 
 // putBack puts batches that were taken in front of the rest.
