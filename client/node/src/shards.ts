@@ -1,6 +1,6 @@
 // What a transaction on a sharded cluster needs, and the driver does not do: a snapshot of the present, and no lock left behind.
 import { setTimeout as sleep } from "node:timers/promises";
-import { type ClientSession, type Db, type FindOptions, Timestamp } from "mongodb";
+import { type ClientSession, type ClusterTime, type Db, type FindOptions, Timestamp } from "mongodb";
 import { Unavailable } from "./errors.js";
 
 /** How long one call to MongoDB may take. */
@@ -23,15 +23,18 @@ const visit = (db: Db, collection: string, options: FindOptions) =>
 
 /**
  * A router takes a snapshot at the latest time that it has heard of, so that may lack what another router has acknowledged.
- * The driver passes on the latest time in any reply. So a reply from each shard's true primary brings the next snapshot to the present.
+ * A reply from each shard's true primary has the present. This driver passes a reply's time on only within its connection and its session.
  */
 export class Present {
   private sharded: boolean | undefined;
+  /** The latest time that a read has returned. */
+  private time: ClusterTime | undefined;
   private readonly reads = new Map<string, { last?: Promise<unknown>; next?: Promise<unknown> | undefined }>();
 
   constructor(private readonly db: Db) {}
 
-  async catchUp(collections: string[]): Promise<void> {
+  /** Has the session's next snapshot hold all that has been acknowledged in the collections. */
+  async catchUp(session: ClientSession, collections: string[]): Promise<void> {
     this.sharded ??= (await this.db.command({ hello: 1 })).msg === "isdbgrid";
     if (!this.sharded) return;
     const set = JSON.stringify([...collections].sort());
@@ -45,6 +48,9 @@ export class Present {
       return read;
     });
     await reads.next;
+    if (!this.time) return;
+    session.advanceClusterTime(this.time);
+    session.advanceOperationTime(this.time.clusterTime); // The driver withholds the other from a connection that has heard no time yet.
   }
 
   /** It leaves out a collection that the login may not read, such as one that it only inserts into. */
@@ -64,6 +70,7 @@ export class Present {
       await session
         .commitTransaction()
         .catch((cause) => Promise.reject(new Unavailable("the shards have not confirmed a read", { cause })));
+      if (!this.time || session.clusterTime?.clusterTime.greaterThan(this.time.clusterTime)) this.time = session.clusterTime;
     } finally {
       session.endSession().catch(ignore);
     }

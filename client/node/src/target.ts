@@ -72,7 +72,8 @@ export class TargetTry implements Try {
   }
 
   async begin(): Promise<void> {
-    await this.present.catchUp(this.tables.map((table) => table.collection));
+    const collections = this.tables.map((table) => table.collection);
+    await this.present.catchUp(this.own, collections);
     this.own.startTransaction({ readConcern: "snapshot", ...durable });
   }
 
