@@ -101,7 +101,7 @@ func (h *heat) hook(next memside.Hook) memside.Hook {
 			}
 		}
 		h.mu.Unlock()
-		if request, _ := call.Request.(side.LogRequest); request.Replayed != nil {
+		if request, _ := call.Request.(side.LogRequest); call.Method == "OpenLog" && request.Replayed != nil {
 			h.readFrom.CompareAndSwap(nil, &request.After)
 		}
 		if batch.To.Wide != batch.From.Wide {
@@ -168,7 +168,7 @@ func TestQuietTableThatTurnsHotGetsEveryLaneInBothDirections(t *testing.T) {
 }
 
 // Where the log is what limits replay, each second of reading it again adds several to the time that a backlog takes.
-func TestFeedAfterAWideningReadsNoChangeAgain(t *testing.T) {
+func TestFeedAfterAWideningReadsNoAppliedChangeAgain(t *testing.T) {
 	calmHeat(t, func(h *heat) {
 		h.widenedAt.Store(nil)
 		defer h.flood()()
