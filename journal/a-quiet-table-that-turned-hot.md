@@ -72,7 +72,7 @@ On the way back, 6.7 of the 8 lanes were idle in the looks with a lag, and the w
 `TestTableTurnsHotInAStorm` adds the simulation's usual faults. Of 40 seeds under the first rule, none lost a write or gave a wrong verdict, and seed 31 missed the minute that the simulation allows for healing, by 2 s.
 Its log gave one change a call, and the hot table was twice truncated and copied again in chunks of five rows. Its lane, at 100 writes a second, needed 10 s under each new feed to write the 128 KiB that a judgement asks for.
 
-Under the final rule seed 31 passed 6 runs of 6, and so did each of the four seeds that CI plays. But a seed of this test does not repeat exactly, and **seed 11 misses that minute in 4 runs of 6. That is open.** It too has a log that gives one change a call.
+Under the final rule seed 31 passed 6 runs of 6, and so did each of the four seeds that CI plays. But a seed of this test does not repeat exactly, and **seed 11 missed that minute in 4 runs of 6.** [The cause was found later](a-new-feed-that-read-too-much-again.md). It too has a log that gives one change a call.
 In a traced run that just passed, the storm left 25 s of backlog. The table was widened about 20 s after the storm, and replay then made 670 writes a second against 400 new ones, for about 35 s. The failure that we read ended at a lag of 2.5 s, with no wrong answer.
 Asking for half the weight after 15 s of lag still failed 5 runs of 10, so that was not kept.
 

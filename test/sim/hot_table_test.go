@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/side/memside"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 const (
@@ -176,6 +177,29 @@ func TestFeedAfterAWideningReadsNoAppliedChangeAgain(t *testing.T) {
 		if at, from := h.widenedAt.Load(), h.readFrom.Load(); at == nil || from == nil || *from != *at {
 			t.Errorf("the table was widened at %v, and the next feed read from %v", at, from)
 		}
+	})
+}
+
+// The feed reads on while its lanes meet, and the next one reads that stretch again.
+func TestWideningKeepsWhatWasReadAhead(t *testing.T) {
+	calmHeat(t, func(h *heat) {
+		state := h.oracle.state()
+		live, _ := h.stores[state.Live].Open(h.ctx, side.Config{Migration: state.Migration})
+		var head atomic.Pointer[side.Position] // the log is fast here, so the feed has read up to it
+		h.atWidening.Store(new(func(_ *process, deliver func() error) error {
+			at, _ := live.Head(h.ctx, 0)
+			head.Store(&at)
+			return deliver()
+		}))
+		defer h.flood()()
+		h.insist("spread the hot table", h.cured)
+		var verdict error
+		if at, from := head.Load(), h.readFrom.Load(); at == nil || *at == (side.Position{}) {
+			t.Error("no widening was seen")
+		} else if from != nil && at.Commit > from.Commit+floodIDs {
+			verdict = fmt.Errorf("%d commits were read again", at.Commit-from.Commit)
+		}
+		knownbug.Expect(t, "a widening drops what the feed has read ahead", "were read again", verdict)
 	})
 }
 
