@@ -41,6 +41,7 @@ func TestPlacement(t *testing.T) {
 		"MarkersOfAnEarlierReleaseGo":         markersOfAnEarlierReleaseGo,
 		"ReplayPassesOverATableBeforeItsTurn": replayPassesOverATableBeforeItsTurn,
 		"AStagedTableLands":                   stagedTableLands,
+		"AMisdealtStagingIsMadeAgain":         misdealtStagingIsMadeAgain,
 		"TooManyNotesLandATableEarly":         tooManyNotesLandATableEarly,
 		"ARereadKeepsWhatTheSourceHasLost":    rereadKeepsWhatTheSourceHasLost,
 		"NotesOfAnEarlierReleaseStillDelete":  notesOfAnEarlierReleaseStillDelete,

@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/shape"
 	"github.com/tidemark/tidemark/internal/connector/mongo/store"
+	"github.com/tidemark/tidemark/internal/core/placement"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -126,6 +127,32 @@ func stagedTableLands(t *testing.T, c *mongotest.Cluster) {
 	f.wantRows(slices.Delete(source, 7, 8)...)
 }
 
+// A busy MongoDB now and then deals a new collection's chunks in another order. Here two are made to trade shards.
+func misdealtStagingIsMadeAgain(t *testing.T, c *mongotest.Cluster) {
+	f := staged(t, c, 1000)
+	name := f.side.StagingPrefix() + store.Staging{Table: f.table.Name, Generation: 2}.Label()
+	run := func(command ...any) { f.ok(c.Admin.Database("admin").RunCommand(f.ctx, store.Doc(command...)).Err()) }
+	run("shardCollection", f.side.Namespace(name), "key", store.Doc("_id", "hashed"))
+	for from, to := range []int{1, 0} {
+		guards, filter := f.side.Guards.On(to)
+		shard, err := shape.ShardOf(f.ctx, guards, filter)
+		f.ok(err)
+		run("moveChunk", f.side.Namespace(name), "find", store.Doc("_id", placement.Samples(len(c.Sets))[from]), "to", shard)
+	}
+	for _, step := range []side.GateStep{side.GateWiped, side.GateOpen} {
+		f.ok(f.side.MoveGates(f.ctx, 0, f.config.Tables, side.Gate{Generation: 2, Step: step}))
+		f.require(slices.Equal(f.stagingNames(), []string{name}), "the staging collections are %q", f.stagingNames())
+	}
+	f.ok(f.side.Land(f.ctx, f.config.Tables))
+	for shard := range c.Sets {
+		guards, filter := f.side.Guards.On(shard)
+		want, err := shape.ShardOf(f.ctx, guards, filter)
+		f.ok(err)
+		got, err := shape.ShardOf(f.ctx, f.admin.Collection(f.table.Collection), store.Doc("_id", filter[0].Value))
+		f.require(err == nil && got == want, "the rows of the lanes on %s are on %s: %v", want, got, err)
+	}
+}
+
 func tooManyNotesLandATableEarly(t *testing.T, c *mongotest.Cluster) {
 	f := staged(t, c, 3)
 	loader, source := f.open(), manyAccounts(20, 0)
@@ -233,7 +260,8 @@ func stagingIsGivenUp(t *testing.T, c *mongotest.Cluster) {
 	wantHalt(f.side.RenameStaging(f.ctx, f.side.CollectionOf(f.table), resharded))
 	f.ok(move(2, side.GateWiped))
 	left, err := f.admin.Collection(f.side.NotesName()).CountDocuments(f.ctx, store.Doc())
-	f.require(err == nil && left == 0 && len(f.stagingNames()) == 0, "a wipe has left %d pages and %q: %v", left, f.stagingNames(), err)
+	next := f.side.StagingPrefix() + store.Staging{Table: f.table.Name, Generation: 2}.Label()
+	f.require(err == nil && left == 0 && slices.Equal(f.stagingNames(), []string{next}), "a wipe has left %d pages and %q: %v", left, f.stagingNames(), err)
 	f.ok(move(2, side.GateOpen))
 	f.require(errors.Is(f.side.RenameStaging(f.ctx, f.side.CollectionOf(f.table), v.Staged[0]), store.ErrGateMoved), "a late rename did not find itself late")
 

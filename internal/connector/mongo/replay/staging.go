@@ -91,7 +91,7 @@ func (s *Receiver) stage(ctx context.Context, tables []*record.Table, generation
 	if err != nil {
 		return err
 	}
-	if tables = slices.DeleteFunc(tables, func(t *record.Table) bool { return v.Gates[t.Name] != wiped }); len(tables) == 0 {
+	if tables = slices.DeleteFunc(tables, func(t *record.Table) bool { return v.Gates[t.Name] != wiped || v.StagingOf(t.Name).Stage != 0 }); len(tables) == 0 {
 		return nil
 	}
 	staged, err := s.shaper.CreateStaging(ctx, tables, generation)

@@ -56,6 +56,10 @@ func (s *Shaper) CreateNotes(ctx context.Context) error {
 	if s.Config.Placement.Shards == 0 {
 		return nil
 	}
+	// Sharding it again would wait behind every other collection that is being made.
+	if id, err := call.UUID(ctx, s.DB.Collection(s.NotesName())); err != nil || id != nil {
+		return err
+	}
 	return s.createCollection(ctx, s.NotesName(), store.Doc("place", "hashed"))
 }
 
@@ -114,7 +118,7 @@ func (s *Shaper) createStaging(ctx context.Context, c *store.Collection, generat
 	}
 	g := store.Staging{Table: c.Table.Name, Generation: generation, Stage: store.Loading, Replaces: *own, Indexed: true}
 	name := s.StagingPrefix() + g.Label()
-	if err := s.createCollection(ctx, name, shardKeyFor(c)); err != nil {
+	if err := s.createAligned(ctx, c, name); err != nil {
 		return none, fmt.Errorf("table %q: %w", g.Table, err)
 	}
 	if err := s.dropShardIndexOf(ctx, c, name); err != nil {
