@@ -1,5 +1,9 @@
 # The size of a batch follows its time
 
+**Batches no longer grow past the usual size.** Only the shrinking is in the product, and a worker's memory is as it was. 26be9230 has the growth, which this entry describes.
+No run showed a gain from it. [At the peak](the-peak-once-more.md), the one run with it had a table on the wrong shards, and replay on half of the shards then stood for minutes with their caches over 20% dirty. A run without it had three such tables, and went on.
+That is not proof, since the first table was the busiest. But each uncommitted update keeps a page dirty, and 16 MiB of narrow rows are 40,000 of them, where a cache of 1 GB may have some thousands of dirty pages.
+
 ## The problem
 
 A feed's batches shared 32 MiB however many shards there were: 0.9 MiB for each lane on eight shards, and 0.25 on thirty-two. A lane commits one batch at a time, so its rate was that size over the time of a commit.
@@ -50,7 +54,7 @@ So the dealer and the bookmark are no limit at 147,000 a second, but **one strea
 
 **The gain of growing batches on real servers has not been shown.** It needs lanes that are behind while the shards have cores to spare, which one machine did not give.
 
-**Tests.** `TestBatchesGrowOnlyWhileTheyCommitSoon`, `TestABatchThatIsTooMuchShrinksAndGrowsBack`, `TestABatchThatIsGivenUpCommitsOnceOrNever`, `TestAFeedThatFailsLeavesTheNextSmallerBatches` and `TestABatchThatTheCacheHasNoRoomForIsHandedBack`.
+**Tests.** `TestASlowStandbyKeepsTheUsualBatches`, `TestABatchThatIsTooMuchShrinksAndGrowsBack`, `TestABatchThatIsGivenUpCommitsOnceOrNever`, `TestAFeedThatFailsLeavesTheNextSmallerBatches` and `TestABatchThatTheCacheHasNoRoomForIsHandedBack`.
 The last forces MongoDB's two codes by a fail point. The conflict that only its message tells apart was not forced for replay.
 
 ## What is left

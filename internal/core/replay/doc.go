@@ -12,8 +12,8 @@
 //
 // # The size of a batch
 //
-// Behind a backlog, batches for a sharded MongoDB grow for as long as they commit within 2 s. One that times out, or that
-// the receiver has no room for, is sent again in pieces, and the size then grows back slowly: see batchSize.
+// A batch that times out, or that the receiver has no room for, is sent again in pieces, and the size then grows back
+// slowly: see batchSize.
 //
 // # Coalescing
 //

@@ -64,7 +64,7 @@ func newLane(feed *Feed, part *part, number int, id side.Lane) *lane {
 	standby, lanes := feed.Direction.Standby.Layout(), len(feed.Checkpoints)
 	return &lane{
 		feed: feed, part: part, number: number, id: id, shard: standby.ShardOf(id.Index),
-		queue: newQueue(feed.Sizes.of(number, standby, id, lanes)), follower: feed.Followers[number], seen: coalescer{}, owed: map[side.RowID]owed{},
+		queue: newQueue(feed.Sizes.of(number, lanes)), follower: feed.Followers[number], seen: coalescer{}, owed: map[side.RowID]owed{},
 		absent: absentRows{}, mostRoots: firstRoots, interval: BatchInterval(feed.Direction), spacing: newSpacing(feed.Config),
 		cursor: feed.Checkpoints[number].Cursor, read: feed.Start(),
 		stride: stride{most: standby.MostVersions, cursor: feed.Checkpoints[number].Cursor.Position},

@@ -107,7 +107,7 @@ func (q *queue) retry(batch segment) {
 func (q *queue) full() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.bytes >= 2*max(q.batchBytes, q.size.limit())
+	return q.bytes >= 2*q.batchBytes
 }
 
 func (q *queue) empty() bool {
@@ -130,27 +130,16 @@ func (q *queue) pressing() bool {
 	return len(q.batches) > 1 || len(q.batches) == 1 && (q.batches[0].urgent || q.bytes >= q.batchBytes)
 }
 
-// take returns the next batch, if there is one. It joins or cuts those that have queued, to the lane's present size.
+// take returns the next batch, if there is one. It cuts one that has queued to the lane's present size.
 func (q *queue) take() (segment, bool) {
-	end, limit := side.EndOf(math.MaxUint64), q.size.limit()
-	batch, ok := q.takeThrough(end)
-	if limit < q.batchBytes && batch.bytes > limit && batch.divisible() {
+	batch, ok := q.takeThrough(side.EndOf(math.MaxUint64))
+	if limit := q.size.limit(); limit < q.batchBytes && batch.bytes > limit && batch.divisible() {
 		head, tail := batch.within(limit)
 		tail.urgent = true
 		q.putBack(tail)
 		return head, true
 	}
-	for ok && limit > q.batchBytes && q.startsWithin(limit-batch.bytes) {
-		next, _ := q.takeThrough(end)
-		batch.extend(next)
-	}
 	return batch, ok
-}
-
-func (q *queue) startsWithin(bytes int) bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return len(q.batches) > 0 && q.batches[0].bytes <= bytes
 }
 
 // takeThrough returns the first batch as it has queued, but leaves in the queue what comes after a position.

@@ -13,11 +13,7 @@ import (
 // This file decides how much of its queue a lane commits at once. See journal/the-size-of-a-batch.md.
 
 const (
-	// No batch has more than laneBytes. Those of one of MongoDB's shards share shardBytes, and those of all its shards clusterBytes.
-	laneBytes, shardBytes, clusterBytes = 4 << 20, 16 << 20, 256 << 20
-	// A batch is larger than usual only while it takes less than batchTime.
-	batchTime = 2 * time.Second
-	// One that has had to shrink grows back while it takes less than strainedTime.
+	// A batch that has had to shrink grows back while it takes less than strainedTime.
 	strainedTime = applyTimeout / 4
 	// For waryTime after that it grows by an eighth, and otherwise it doubles.
 	waryTime = time.Minute
@@ -25,41 +21,30 @@ const (
 	leastBytes = 16 << 10
 )
 
-// BatchBytes is the usual size of a full batch, in a feed of so many lanes.
+// BatchBytes is the usual size of a full batch, in a feed of so many lanes. A lane and
+// its follower hold about six batches between them, so this bounds the whole feed's memory.
 func BatchBytes(lanes int) int {
-	const perFeed, fewLanes = 8 << 20, 16
+	const perLane, perFeed, fewLanes = 4 << 20, 8 << 20, 16
 	if lanes > fewLanes { // they serve many shards, each of which needs batches worth a transaction
 		return 4 * perFeed / lanes
 	}
-	return min(laneBytes, perFeed/lanes)
-}
-
-// mostBytes is the size to which a lane's batches may grow. A lane and its follower hold about eight batches between them.
-func mostBytes(standby side.Layout, lane, lanes int) int {
-	if standby.PartLanes == 0 {
-		return BatchBytes(lanes)
-	}
-	sharing := standby.PartLanes
-	if standby.PartOf(lane) == standby.Parts {
-		sharing = standby.Lanes - standby.Parts*standby.PartLanes
-	}
-	return max(BatchBytes(lanes), min(laneBytes, shardBytes/sharing, clusterBytes/lanes))
+	return min(perLane, perFeed/lanes)
 }
 
 // batchSize is the limit on one lane's batches. Only limit is for other goroutines.
 type batchSize struct {
-	usual, most int
-	bytes       atomic.Int64
-	shrunk      time.Time
+	usual  int
+	bytes  atomic.Int64
+	shrunk time.Time
 }
 
 // Sizes has the lanes' sizes, for feeds of the same lanes that run one after another. One that fails leaves the next its smaller batches.
 type Sizes struct{ lanes []*batchSize }
 
 // of must be asked for the lanes in order.
-func (all *Sizes) of(number int, standby side.Layout, id side.Lane, lanes int) *batchSize {
+func (all *Sizes) of(number, lanes int) *batchSize {
 	if number == len(all.lanes) {
-		s := &batchSize{usual: BatchBytes(lanes), most: mostBytes(standby, id.Index, lanes)}
+		s := &batchSize{usual: BatchBytes(lanes)}
 		s.bytes.Store(int64(s.usual))
 		all.lanes = append(all.lanes, s)
 	}
@@ -75,17 +60,9 @@ func (s *batchSize) committed(bytes int, took time.Duration) {
 	if time.Since(s.shrunk) < waryTime {
 		grown = limit + limit/8 + 1
 	}
-	timely := int(float64(bytes) * float64(batchTime) / float64(max(took, time.Millisecond)))
-	switch {
-	case limit >= s.usual && took > batchTime:
-		limit = max(s.usual, min(limit, timely))
-	case 2*bytes <= limit: // it shows nothing of larger ones
-	case limit >= s.usual:
-		limit = max(limit, min(grown, timely, s.most))
-	case took < strainedTime:
-		limit = min(grown, s.usual)
+	if 2*bytes > limit && took < strainedTime { // A small one shows nothing of larger ones.
+		s.bytes.Store(int64(min(grown, s.usual)))
 	}
-	s.bytes.Store(int64(limit))
 }
 
 // shrink follows a batch that was too much for the standby. Only a limit below the usual size cuts what has queued.

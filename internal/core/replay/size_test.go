@@ -109,25 +109,23 @@ func (s *strain) drain(t *testing.T, bytes int) []int {
 	return sent
 }
 
-func TestBatchesGrowOnlyWhileTheyCommitSoon(t *testing.T) {
-	for name, c := range map[string]struct {
-		takes       func(bytes int) time.Duration
-		least, most int
-	}{
-		"a far standby":  {func(int) time.Duration { return 300 * time.Millisecond }, 3 << 20, 4 << 20},
-		"a slow standby": {func(bytes int) time.Duration { return time.Duration(bytes) * 3 * time.Microsecond }, usualBytes / 2, usualBytes * 5 / 4},
-		"a slow link":    {func(int) time.Duration { return 7 * time.Second }, usualBytes / 2, usualBytes * 5 / 4},
+func TestASlowStandbyKeepsTheUsualBatches(t *testing.T) {
+	for name, takes := range map[string]func(bytes int) time.Duration{
+		"it is far":        func(int) time.Duration { return 300 * time.Millisecond },
+		"it is busy":       func(bytes int) time.Duration { return time.Duration(bytes) * 3 * time.Microsecond },
+		"its link is slow": func(int) time.Duration { return 7 * time.Second },
 	} {
 		t.Run(name, func(t *testing.T) {
 			strainStory(t, func(t *testing.T, s *strain) {
+				least, most := usualBytes/2, usualBytes*5/4 // A queue takes a whole parcel.
 				s.apply = func(ctx context.Context, bytes int, deliver func(context.Context) error) error {
-					if time.Sleep(c.takes(bytes)); s.feed.HeldBytes() > 4*c.most {
+					if time.Sleep(takes(bytes)); s.feed.HeldBytes() > 4*most {
 						t.Errorf("%d bytes wait in memory", s.feed.HeldBytes())
 					}
 					return deliver(ctx)
 				}
 				sent := s.drain(t, 16<<20)
-				if largest := slices.Max(sent); largest < c.least || largest > c.most || len(sent) > 4+16<<20/c.least {
+				if largest := slices.Max(sent); largest < least || largest > most || len(sent) > 4+16<<20/least {
 					t.Errorf("the batches had %v bytes", sent)
 				}
 			})

@@ -24,11 +24,9 @@ const (
 type cadence struct {
 	// leastBytes may always gather, and no more than mostBytes.
 	leastBytes, mostBytes int
-	// batchBytes is the size of the lane's latest batch.
-	batchBytes int
-	began      time.Time
-	longest    time.Duration
-	pressed    atomic.Bool
+	began                 time.Time
+	longest               time.Duration
+	pressed               atomic.Bool
 	// delay is how long the latest read-back, or the next, is put off for the sake of bulk.
 	delay atomic.Int64
 }
@@ -53,7 +51,7 @@ func (c *cadence) next(tables int, overdue bool) (wait time.Duration, bytes int)
 func (c *cadence) begin(bytes int) (room int) {
 	c.delay.Store(min(c.delay.Load(), int64(max(time.Since(c.began)-auditInterval, 0))))
 	c.began, c.longest = time.Now(), longestBulk-rand.N(stagger) //nolint:gosec // it only spreads the load
-	return max(2*c.leastBytes, 2*c.batchBytes, min(bytes, c.mostBytes))
+	return max(2*c.leastBytes, min(bytes, c.mostBytes))
 }
 
 // Press says whether something waits for the proof. While it does, no read-back is put off for the sake of bulk.

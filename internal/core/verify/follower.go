@@ -206,7 +206,7 @@ func (f *Follower) judgeVersions(ctx context.Context, due []version, stored []fi
 
 // Applied implements replay.Follower.
 func (f *Follower) Applied(changes []side.Change, refused []side.Rejection, through side.Position) {
-	f.through, f.cadence.batchBytes = through, 0
+	f.through = through
 	for i := range changes {
 		change := &changes[i]
 		if f.unsettled(change.Table.Name) {
@@ -218,12 +218,11 @@ func (f *Follower) Applied(changes []side.Change, refused []side.Rejection, thro
 		} else {
 			f.pending.add(version{belief: b, position: change.Position, inherited: inherited, reread: change.Reread && inherited})
 		}
-		f.cadence.batchBytes += change.Weight()
+		f.pendingBytes += change.Weight()
 		for _, t := range f.trials {
 			t.note(change)
 		}
 	}
-	f.pendingBytes += f.cadence.batchBytes
 	for _, row := range refused {
 		if v := f.pending.unread(side.IDOf(row.Table, row.Key)); v != nil {
 			v.refused = true

@@ -14,7 +14,7 @@ const (
 	ballastBytes = 32 << 20
 
 	// A worker collects more often, down to leastGCPercent, to keep its heap
-	// within workerHeapBytes and the process within 512 MiB. Replay's backlog for many shards may need more.
+	// within workerHeapBytes and the process within 512 MiB.
 	workerHeapBytes = 400 << 20
 	leastGCPercent  = 40
 	// The pace follows a jump in what is live too late, and returns no free pages. So the runtime also has a limit, of
@@ -22,14 +22,14 @@ const (
 	besideHeapBytes = 72 << 20
 )
 
-// gatewayLimitBytes can be fixed, since a gateway refuses what it has no room for.
-const gatewayLimitBytes = 1200 << 20
+// memoryLimitBytes has the roles whose memory does not grow with their data.
+var memoryLimitBytes = map[Role]int64{Worker: 800 << 20, Gateway: 1200 << 20}
 
 // tuneCollector gives way to GOGC and GOMEMLIMIT.
 func (p Process) tuneCollector() (ballast []byte) {
 	limited := os.Getenv("GOMEMLIMIT") != ""
-	if p.Role == Gateway && !limited {
-		debug.SetMemoryLimit(gatewayLimitBytes)
+	if limit, ok := memoryLimitBytes[p.Role]; ok && !limited {
+		debug.SetMemoryLimit(limit)
 	}
 	if os.Getenv("GOGC") != "" {
 		return nil
@@ -51,6 +51,6 @@ func fitHeap(percent int) {
 		debug.SetGCPercent(fitting)
 	}
 	heapBytes := max(workerHeapBytes, int64(live[0].Value.Uint64())*(100+leastGCPercent)/100)
-	debug.SetMemoryLimit(heapBytes + besideHeapBytes)
+	debug.SetMemoryLimit(min(heapBytes+besideHeapBytes, memoryLimitBytes[Worker]))
 	runtime.AddCleanup(new(*int), fitHeap, fitting)
 }
