@@ -679,6 +679,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [The Node.js client committed a part of a transaction that had failed](the-node-client-committed-part-of-a-failed-transaction.md)
 - [A call of the Node.js client hung on a frozen shard](the-node-client-hung-on-a-frozen-shard.md)
 - [The Node.js client took a claimed value twice](the-node-client-took-a-claim-twice.md)
+- [The Node.js client read an old snapshot, since its driver keeps a time to one connection](the-node-driver-keeps-a-time-to-its-connection.md)
 
 ### The way out of a dead target
 
@@ -956,6 +957,10 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [Rows that turned large took a worker's memory, or stopped a lane](rows-that-turn-large.md)
 - [The log's reader left the standby, and replay stood still](the-reader-left-the-standby.md)
 - [A standby's digests hid the long columns](a-standbys-digests-hid-the-long-columns.md)
+- [A collection's chunks were dealt in another order](a-collection-dealt-in-another-order.md)
+- [A lane could not reach its meeting in one commit](a-lane-could-not-reach-its-meeting.md)
+- [A new feed read too much of the log again](a-new-feed-that-read-too-much-again.md)
+- [A scan blamed the standby for its own hang-up](a-scan-blamed-the-standby-for-its-own-hang-up.md)
 
 ### Upgrades
 
