@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
@@ -163,6 +164,12 @@ func (w *world) sideHook(role side.Role) memside.Hook {
 				return err
 			}
 		}
+		// A lane may hear that its batch was taken, whatever becomes of the answer.
+		var taken atomic.Pointer[func()]
+		defer taken.Store(nil)
+		if batch, ok := call.Request.(side.Batch); ok && batch.Taken != nil {
+			taken.Store(&batch.Taken)
+		}
 		return w.carry(ctx, m, func(ctx context.Context) error {
 			// The application has stopped using a table before it is dropped.
 			if txn, ok := call.Request.(side.Txn); ok && slices.Contains(w.guestsThatAre(dropped), txn[0].Table.Name) {
@@ -171,6 +178,8 @@ func (w *world) sideHook(role side.Role) memside.Hook {
 			err := deliver(ctx)
 			if rejected, ok := errors.AsType[*side.RejectedError](err); ok {
 				w.oracle.rejected(rejected.Rows)
+			} else if tell := taken.Swap(nil); tell != nil && err == nil {
+				(*tell)()
 			}
 			return err
 		})

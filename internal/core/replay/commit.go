@@ -22,6 +22,10 @@ type party struct {
 	yields bool
 	// divisible says that the lane can send less, and so need not try the same batch for ever.
 	divisible bool
+	// behind says that the lane has more to send, and so should not wait for the batch to be confirmed.
+	behind bool
+	// repairs says that the batch follows the lane's follower's reads.
+	repairs bool
 	// notes are those that the batch settles.
 	notes []side.Notes
 	// widens is what the batch adds to its cursors' Wide.
@@ -82,37 +86,53 @@ func (by party) commit(ctx context.Context, writes []side.Change, through side.P
 	for _, l := range lanes[1:] {
 		batch.Passed = append(slices.Clip(batch.Passed), l.passing...)
 	}
-	started, unknown, outlast := time.Now(), false, first.feed.Outlast
-	if by.divisible {
-		outlast = nil
-	}
-	err := outlast.Do(ctx, func(ctx context.Context) error {
-		ctx, cancel := context.WithTimeout(ctx, applyTimeout)
-		defer cancel()
-		err := retry.Until(ctx, func() (bool, error) {
-			err := first.feed.Direction.Standby.Apply(ctx, batch)
-			done := !MayPass(err) || by.yields && errors.Is(err, side.ErrBlocked)
-			unknown = unknown || !done
-			return done, err
-		})
-		if err != nil && side.Classify(err) == side.Passing && len(writes) > 0 {
-			return fmt.Errorf("write to %s: %w", tablesOf(writes), err)
-		}
-		return err
-	})
-	if errors.Is(err, side.ErrCursorMoved) {
-		err = landed(ctx, lanes, moves, unknown)
-	} else if by.divisible && MayPass(err) && !errors.Is(err, side.ErrBlocked) && ctx.Err() == nil {
-		err = first.withdraw(ctx, moves, err)
-	}
-	if err != nil {
+	started := time.Now()
+	if err := by.store(ctx, batch); err != nil {
 		return err
 	}
 	for i, l := range lanes {
 		l.cursor, l.committed = moves[i].To, started
-		l.feed.advance(l.number, l.cursor)
 	}
 	return nil
+}
+
+// store sends a batch until the standby has it.
+func (by party) store(ctx context.Context, batch side.Batch) error {
+	first, moves := by.lanes[0], batch.Moves()
+	mayRunAhead, confirmed, unknown, outlast := first.forgetConfirmed() < mostUnconfirmed && by.behind, true, false, first.feed.Outlast
+	if by.divisible {
+		outlast = nil
+	}
+	err := outlast.Do(ctx, func(try context.Context) error {
+		try, cancel := context.WithTimeout(try, applyTimeout)
+		defer cancel()
+		err := retry.Until(try, func() (done bool, err error) {
+			if mayRunAhead && !unknown {
+				confirmed, err = first.runAhead(ctx, batch)
+			} else {
+				err = first.feed.Direction.Standby.Apply(try, batch)
+			}
+			done = !MayPass(err) || by.yields && errors.Is(err, side.ErrBlocked)
+			unknown = unknown || !done
+			return done, err
+		})
+		if err != nil && side.Classify(err) == side.Passing && len(batch.Changes) > 0 {
+			return fmt.Errorf("write to %s: %w", tablesOf(batch.Changes), err)
+		}
+		return err
+	})
+	if errors.Is(err, side.ErrCursorMoved) {
+		err = by.landed(ctx, moves, unknown)
+	} else if by.divisible && MayPass(err) && !errors.Is(err, side.ErrBlocked) && ctx.Err() == nil {
+		err = first.withdraw(ctx, moves, err)
+	}
+	if errors.Is(err, ErrRedone) && !by.repairs && len(by.notes) == 0 {
+		return by.store(ctx, batch)
+	}
+	for i := 0; i < len(moves) && err == nil && confirmed; i++ {
+		by.lanes[i].feed.confirm(by.lanes[i].number, moves[i].To)
+	}
+	return err
 }
 
 // tablesOf names the first few tables that have changes.
@@ -131,16 +151,18 @@ func tablesOf(changes []side.Change) string {
 }
 
 // landed fails unless the cursors have moved because of an earlier try, whose answer was lost.
-func landed(ctx context.Context, lanes []*lane, moves []side.Move, triedBefore bool) error {
-	for i, l := range lanes {
-		// A failover may take back a cursor that the lane has only found stored. Nothing rests on that one.
-		found := l.cursor
-		l.cursor = l.feed.Cursors()[l.number]
-		stored, err := l.stored(ctx)
-		if l.cursor = found; err != nil {
+// If they have gone back, by batches that were never confirmed, it sends those again and fails with ErrRedone.
+func (by party) landed(ctx context.Context, moves []side.Move, triedBefore bool) error {
+	for i, l := range by.lanes {
+		// A failover may also take back a cursor that the lane has only found stored. Nothing rests on that one.
+		stored, err := l.stored(ctx, l.feed.Cursors()[l.number])
+		switch {
+		case err != nil:
 			return err
-		}
-		if !triedBefore || stored != moves[i].To {
+		case triedBefore && stored == moves[i].To:
+		case len(by.lanes) == 1:
+			return l.redo(ctx, stored)
+		default:
 			return ErrContested
 		}
 	}

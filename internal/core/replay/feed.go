@@ -227,13 +227,6 @@ func (f *Feed) await(ctx context.Context, through side.Position) error {
 	})
 }
 
-func (f *Feed) advance(lane int, cursor side.Cursor) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.cursors[lane] = cursor
-	f.Lag.Reach(least(f.cursors))
-}
-
 func least(cursors []side.Cursor) side.Position {
 	return slices.MinFunc(cursors, func(a, b side.Cursor) int { return a.Position.Compare(b.Position) }).Position
 }

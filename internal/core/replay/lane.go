@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -57,6 +58,9 @@ type lane struct {
 	cursor    side.Cursor
 	read      side.Position
 	committed time.Time
+	// unconfirmed has the last batches up to cursor, which a failover may yet take back.
+	unconfirmed []side.Batch
+	confirming  sync.WaitGroup
 }
 
 func newLane(feed *Feed, part *part, number int, id side.Lane) *lane {
@@ -70,7 +74,10 @@ func newLane(feed *Feed, part *part, number int, id side.Lane) *lane {
 }
 
 func (l *lane) run(ctx context.Context) error {
-	stored, err := l.stored(ctx)
+	ctx, stop := context.WithCancel(ctx)
+	defer l.confirming.Wait()
+	defer stop()
+	stored, err := l.stored(ctx, l.cursor)
 	if err != nil {
 		return err
 	}
@@ -91,10 +98,10 @@ func (l *lane) run(ctx context.Context) error {
 		if l.read == l.cursor.Position {
 			rewrite = l.rewrite
 		}
-		if err := l.follower.Turn(ctx, rewrite); err != nil {
+		if err := l.follower.Turn(ctx, rewrite); despiteRedo(err) != nil {
 			return err
 		}
-		if more, err := l.reread(ctx); err != nil {
+		if more, err := l.reread(ctx); despiteRedo(err) != nil {
 			return err
 		} else if more {
 			continue
@@ -138,7 +145,7 @@ func (l *lane) untilTick(interval time.Duration) time.Duration {
 }
 
 // stored reads the lane's cursor, and refuses one that this owner cannot go on from.
-func (l *lane) stored(ctx context.Context) (side.Cursor, error) {
+func (l *lane) stored(ctx context.Context, known side.Cursor) (side.Cursor, error) {
 	var cursors side.Cursors
 	err := l.feed.Outlast.Do(ctx, func(ctx context.Context) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, applyTimeout)
@@ -156,8 +163,8 @@ func (l *lane) stored(ctx context.Context) (side.Cursor, error) {
 		return stored, ErrContested
 	case !ok:
 		return stored, fmt.Errorf("%w: it no longer has the position of replay's lane %d", side.ErrLostData, l.id.Index)
-	case stored.Behind(l.cursor):
-		return stored, fmt.Errorf("%w: replay's lane %d went back from position %s to %s", side.ErrLostData, l.id.Index, l.cursor.Position, stored.Position)
+	case stored.Behind(known):
+		return stored, fmt.Errorf("%w: replay's lane %d went back from position %s to %s", side.ErrLostData, l.id.Index, known.Position, stored.Position)
 	case stored.Wide != l.part.wide:
 		return stored, l.feed.found(l.part, stored.Wide)
 	}
@@ -166,6 +173,7 @@ func (l *lane) stored(ctx context.Context) (side.Cursor, error) {
 
 // step applies the next batch, or an empty one if nothing has queued.
 func (l *lane) step(ctx context.Context) error {
+	behind := l.queue.pressing()
 	batch, ok := l.queue.take()
 	if !ok {
 		batch.through = l.read
@@ -179,7 +187,7 @@ func (l *lane) step(ctx context.Context) error {
 	}
 	batch = l.withinRoots(batch)
 	by, began := l.alone(), time.Now()
-	by.divisible = batch.bytes > leastBytes && batch.divisible()
+	by.behind, by.divisible = behind && len(batch.changes) > 0, batch.bytes > leastBytes && batch.divisible()
 	err := l.replay(ctx, batch, true, func(ctx context.Context, writes []side.Change) ([]side.Rejection, error) {
 		return l.commitAlone(ctx, by, writes, side.Later(batch.through, l.cursor.Position))
 	})
@@ -229,7 +237,7 @@ func (l *lane) replay(ctx context.Context, batch segment, cuttable bool, commit 
 	if err := l.feed.Accuse.Rejections(ctx, unfit); err != nil {
 		return err
 	}
-	if err := l.follower.Replacing(ctx, writes, l.rewrite); err != nil {
+	if err := l.follower.Replacing(ctx, writes, l.rewrite); despiteRedo(err) != nil {
 		return err
 	}
 	l.forgetOwed(batch.changes)
@@ -296,6 +304,7 @@ func (l *lane) commitRepairsInTurn(ctx context.Context, repairs []side.Change) (
 
 // commitRepairs halves a batch that is too large. Each repair is of another key, so they need not commit together.
 func (l *lane) commitRepairs(ctx context.Context, by party, repairs []side.Change) ([]side.Rejection, error) {
+	by.repairs = true
 	rejected, err := by.commitWithout(ctx, repairs, l.cursor.Position, func([]side.Rejection) error { return nil })
 	if len(repairs) < 2 || !errors.Is(err, side.ErrTooLarge) {
 		return rejected, err

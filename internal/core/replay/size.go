@@ -100,7 +100,7 @@ func (l *lane) withdraw(ctx context.Context, moves []side.Move, failure error) e
 	l.passing = nil
 	err := l.alone().commit(ctx, nil, l.cursor.Position)
 	if errors.Is(err, ErrContested) {
-		return landed(ctx, []*lane{l}, moves, true)
+		return l.alone().landed(ctx, moves, true)
 	}
 	return cmp.Or(err, errWithdrawn)
 }

@@ -67,6 +67,9 @@ type Batch struct {
 	Notes []Notes
 	// Divisible says that the caller can send less. A side that is short of room for the batch then fails with ErrTooLarge, and does not try again.
 	Divisible bool
+	// Taken, if set, may be called once before Apply returns, from any goroutine, and must not block. It says that the batch has
+	// committed, though a failover could undo it until Apply succeeds. Reads and later batches then see it, and Apply does not send it again.
+	Taken func()
 }
 
 // Moves lists all that the batch does to cursors.

@@ -28,6 +28,11 @@ func stored(c side.Cursor) cursor {
 	return cursor{int64(c.Generation), int64(c.Position.Commit), int64(c.Position.Index), int64(c.Batches), int64(c.Seen), c.Wide}
 }
 
+func (c cursor) read() side.Cursor {
+	position := side.Position{Commit: uint64(c.Commit), Index: uint32(c.Index)}
+	return side.Cursor{Generation: uint64(c.Generation), Position: position, Batches: uint64(c.Batches), Seen: uint64(c.Seen), Wide: c.Wide}
+}
+
 func (s *Set) lanePrefix() string { return s.migration + "/guard/lane/" }
 
 // Lane returns the guard that holds a lane's cursor.
@@ -66,6 +71,13 @@ func (s *Set) LaneWaits(ctx context.Context, beside Guard) (bool, error) {
 	return err == nil, call.IgnoringError(err, mongo.ErrNoDocuments)
 }
 
+// Cursor reads the one that a lane's guard holds.
+func (g Guard) Cursor(ctx context.Context) (side.Cursor, error) {
+	var found struct{ Cursor cursor }
+	err := g.collection.FindOne(ctx, g.key).Decode(&found)
+	return found.Cursor.read(), err
+}
+
 // Cursors reads every cursor.
 func (s *Set) Cursors(ctx context.Context) (side.Cursors, error) {
 	cursors, collections := side.Cursors{}, []*mongo.Collection{s.home, s.spread}
@@ -95,8 +107,7 @@ func (s *Set) readCursors(ctx context.Context, c *mongo.Collection, where bson.D
 		Cursor cursor
 	}](ctx, found, err)
 	for _, l := range lanes {
-		position := side.Position{Commit: uint64(l.Cursor.Commit), Index: uint32(l.Cursor.Index)}
-		into[l.Lane] = side.Cursor{Generation: uint64(l.Cursor.Generation), Position: position, Batches: uint64(l.Cursor.Batches), Seen: uint64(l.Cursor.Seen), Wide: l.Cursor.Wide}
+		into[l.Lane] = l.Cursor.read()
 	}
 	return err
 }

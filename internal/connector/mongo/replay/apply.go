@@ -76,11 +76,16 @@ func lastKeyFirst(changes []side.Change) []side.Change {
 func (s *Receiver) ApplyUnder(outside context.Context, batch side.Batch, vacate func(*store.Collection) bool) error {
 	moves, lost, hopeful := batch.Moves(), losses{began: time.Now()}, true
 	var noted []note
+	lookout := &lookout{side: s, batch: batch}
+	defer lookout.stop()
 	err := s.Run(outside, store.Guarded{
 		AtHome: slices.ContainsFunc(moves, func(m side.Move) bool { return s.Guards.Lane(m.Lane).AtHome() }),
 		Scope:  store.Scope{Tables: s.gatedTables(batch.Changes)}, Refused: side.ErrCursorMoved,
 		Admit: func(v *store.View) error { return cmp.Or(v.StandingBy(s.Config.Migration), shape.OutOfStep(v, batch)) },
 		Work: func(ctx context.Context, v *store.View) error {
+			if lookout.stop(); lookout.taken {
+				return errUndone
+			}
 			if err := store.Held(s.Guards.Move(ctx, v.Stamp, moves)); err != nil {
 				return err
 			}
@@ -103,7 +108,10 @@ func (s *Receiver) ApplyUnder(outside context.Context, batch side.Batch, vacate 
 			if err := s.listDue(ctx, v, batch); err != nil {
 				return err
 			}
-			return s.listMarks(ctx, v, batch.Lane, plan.marked)
+			if err = s.listMarks(ctx, v, batch.Lane, plan.marked); err == nil {
+				lookout.start(outside)
+			}
+			return err
 		},
 	})
 	if err == nil {

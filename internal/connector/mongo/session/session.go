@@ -182,6 +182,11 @@ func (p *Pool) Transact(caller context.Context, purpose Purpose, work func(conte
 	} else if err != nil {
 		return 0, UnknownCommit{fmt.Errorf("commit: %w", call.WithoutValues(err))}
 	}
+	return LatestCommit(s.Session), nil
+}
+
+// LatestCommit returns one at or after all that a session has written or read.
+func LatestCommit(s *mongo.Session) uint64 {
 	t, i, _ := s.ClusterTime().Lookup("$clusterTime", "clusterTime").TimestampOK()
-	return changestream.CommitOf(t, i), nil
+	return changestream.CommitOf(t, i)
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"go.mongodb.org/mongo-driver/v2/mongo"
+
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
@@ -79,6 +81,21 @@ func Transient(err error) bool {
 // Unblocked runs a command that Tidemark's own open transactions could hold up: see session.Pool.
 func (s *Store) Unblocked(ctx context.Context, patience time.Duration, command func() error) error {
 	return s.Sessions.Unblocked(ctx, patience, command)
+}
+
+// LatestCursor reads a lane's cursor as the primary has it, which a failover may undo. LastCommit then covers the batch that stored it.
+func (s *Store) LatestCursor(ctx context.Context, lane side.Lane) (cursor side.Cursor, _ error) {
+	read, err := s.Client.StartSession()
+	if err != nil {
+		return cursor, err
+	}
+	defer read.EndSession(ctx)
+	err = call.Limited(mongo.NewSessionContext(ctx, read), func(ctx context.Context) (err error) {
+		cursor, err = s.Guards.Lane(lane).Cursor(ctx)
+		return err
+	})
+	s.noteCommit(session.LatestCommit(read))
+	return cursor, err
 }
 
 // noteCommit is told of each transaction that this Side has made.
