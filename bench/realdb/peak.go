@@ -69,6 +69,7 @@ func throughThePeak(ctx context.Context, t *trial, m *tidemark, source rowStore,
 		}
 		defer line.mix.pool.Close()
 	}
+	if true { return sweeps(ctx, t, m, func() *load { return t.startLoad(ctx, rows) }) }
 	line.enter(warmUpPhase)
 	defer func() { m.observe = nil; t.report(line.end(err != nil)) }()
 

@@ -79,6 +79,7 @@ func (r *rig) startPostgres(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	standbyURL = standby.URL(pgtest.Admin)
 	r.postgresPIDs = append(r.postgresPIDs, standby.PID())
 	r.undo = append(r.undo, func(context.Context) error { return standby.Close() })
 	r.keepCold(ctx, standby.Dir)
