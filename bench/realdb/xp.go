@@ -42,7 +42,7 @@ func sweeps(ctx context.Context, t *trial, m *tidemark, start func() *load) erro
  fmt.Println("copied", time.Since(began))
  if err := m.ready(ctx); err != nil { return err }
  fmt.Println("ready", time.Since(began))
- load := start(); defer load.stop()
+ load := start()
  time.Sleep(4*time.Second)
  sb, err := pgx.Connect(ctx, standbyURL); if err != nil { return err }
  for _, v := range strings.Split(os.Getenv("VARIANTS"), ",") {
@@ -59,6 +59,6 @@ func sweeps(ctx context.Context, t *trial, m *tidemark, start func() *load) erro
   fmt.Printf("%s %-36s %.1f s, link %d MB, standby waits %d%%, lag ms p50 %.0f p99 %.0f; %v %.0q\n", began.Format("15:04:05"), v, took.Seconds(), (linkBytes.Load()-b0)>>20, 100*waits/len(lags), lags[len(lags)/2], lags[len(lags)*99/100], err, out)
   by := map[string]int{}; for k, n := range cpus() { by[k[0]] += n - c0[k] }; fmt.Println("  cs standby", by["standby"], "worker", by["worker"], "primary", by["(postgres)"])
  }
- fmt.Println("sweeps over")
+ load.stop(); if os.Getenv("DRAIN") != "" { if _, err := m.run(ctx, "verify"); err != nil { return err } }; fmt.Println("sweeps over")
  return nil
 }
