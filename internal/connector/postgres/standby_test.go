@@ -49,9 +49,6 @@ func TestScanOfAStandbyKeepsNoSnapshotForAWholeChunk(t *testing.T) {
 	f.same("wide", rows, whole)
 	f.require(len(chunks) == 2, "5 MB came in %d chunks", len(chunks))
 	standby.want("SELECT sum(calls) >= 6 FROM pg_stat_statements WHERE query ~ 'wide.* ORDER BY'", "true")
-	_, err := f.side.Audits()[0].Scan(f.ctx, side.ScanRequest{Table: f.table("wide"), MaxBytes: 4 << 20})
-	f.ok(err)
-	standby.want("SELECT sum(calls) >= 4 FROM pg_stat_statements WHERE query ~ 'stored.ctid'", "true")
 }
 
 func TestIndexThatOnlyAStandbySearchesIsInUse(t *testing.T) {

@@ -52,8 +52,6 @@ type ScanRequest struct {
 	Abridge []uint32
 	// Hash lists columns that a side with KeyBounds hashes: see TextHashBytes.
 	Hash []uint32
-	// Digests lets a side send a strong hash in place of some of each row, if no column is hashed: see Chunk.Digest.
-	Digests bool
 	// Sums lets a Keyed side that stored each row's record.Row.Sum as it wrote the row give that, and read no row.
 	Sums bool
 	// SkipDamaged has such a side leave out the rows that do not match their sums.
@@ -81,8 +79,6 @@ type Chunk struct {
 	Vanished []record.Key
 	// Hashed lists the columns that were hashed.
 	Hashed []uint32
-	// Digest, if set, gives a whole row the form that the entries' rows have. Its next call overwrites the result.
-	Digest func(record.Row) record.Row
 	// Omitted counts the bytes that were abridged or hashed away, or about those that the sums stand for.
 	Omitted int
 	// High is the high watermark in each stream that the chunk's keys belong

@@ -183,9 +183,7 @@ func (w *Walk) read(ctx context.Context, reader side.Scanner, request side.ScanR
 		}
 		unpaid = bytesOf(part.Entries) + part.Omitted
 		weight := scanWeight - scanWeight*part.Omitted/(unpaid+1)
-		if room -= weight; part.Digest != nil { // The other side sends these rows whole.
-			room, chunk.Digest = 0, part.Digest
-		}
+		room -= weight
 		if len(chunk.Entries) > 0 && part.Sums != chunk.Sums {
 			return chunk, 0, errors.New("only some of the nodes that were scanned give sums")
 		}

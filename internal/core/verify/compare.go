@@ -52,9 +52,6 @@ func (b belief) predatesNotNull(stored side.Entry) bool {
 
 // mismatch compares what the standby stores with what it should.
 func (c Checker) mismatch(want belief, stored side.Entry) plan.MismatchKind {
-	if c.digest != nil && stored.Row != nil {
-		stored.Row = c.digest(stored.Row)
-	}
 	switch {
 	case !want.Vanished && want.Problem == "" && stored.Problem == "" && (want.table.Matches(want.Row, stored.Row) || want.table.Matches(c.written(want), stored.Row)):
 		return plan.Equal
@@ -106,8 +103,6 @@ type Checker struct {
 	asOf   side.Positions
 	// hashed lists the columns that the beliefs have hashed.
 	hashed []uint32
-	// digest is that of the chunk which the beliefs are from.
-	digest func(record.Row) record.Row
 	// sizes has, by table, the size of the largest row lately read for a partial one. Only a follower has those.
 	sizes *sync.Map
 }

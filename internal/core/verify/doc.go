@@ -13,7 +13,6 @@
 // compared with all the documents between its bounds. Any other table also needs a pass over the standby's keys.
 //
 // A side that can sends a hash in place of each long value, so that a wide row crosses the network only in the copy.
-// A standby of PostgreSQL sends one SHA-256 for most of a narrower row, and the worker hashes the document's row alike.
 // Both sides still read every byte, and a key in doubt is read again whole. A busy row store may send the sums that it
 // stored with its rows instead, which leaves damage since the copy to the scrub. A full verify always reads the rows.
 //

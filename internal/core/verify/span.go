@@ -25,7 +25,6 @@ func (s Sweeper) LiveSpan(ctx context.Context, chunk side.Chunk) (plan.Tally, er
 	if span.Crowded != nil {
 		return s.crowdedSpan(ctx, chunk, span.Crowded)
 	}
-	s.digest = chunk.Digest
 	tally, doubted := plan.Tally{Keys: int64(len(span.Others))}, []belief(nil)
 	for i, stored := range span.Entries {
 		if b := (belief{table: s.Table, Entry: chunk.Entries[i]}); s.mismatch(b, stored) != plan.Equal {

@@ -24,7 +24,7 @@ type Sweeper struct {
 
 // LiveRows handles a chunk of the live side, and finds missing and different keys.
 func (s Sweeper) LiveRows(ctx context.Context, chunk side.Chunk) (plan.Tally, error) {
-	s.asOf, s.hashed, s.digest = s.Began, chunk.Hashed, chunk.Digest
+	s.asOf, s.hashed = s.Began, chunk.Hashed
 	doubted, err := s.doubt(ctx, s.beliefs(chunk))
 	if err != nil {
 		return plan.Tally{}, err

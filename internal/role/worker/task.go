@@ -104,7 +104,6 @@ func (w *worker) work(claim *task) func(context.Context) error {
 	default:
 		divide = sweeper.Divider(verify.Sweeper.StandbyKeys)
 	}
-	request.Digests = t.Side == w.state.Live && (t.Kind == plan.SweepRange || t.Kind == plan.SweepRows)
 	if t.Kind == plan.SweepKeys {
 		request.KeysOnly, request.MaxBytes = true, keyChunkBytes
 	}
@@ -115,7 +114,7 @@ func (w *worker) work(claim *task) func(context.Context) error {
 	// The repeated sweep reads the target's primaries until they serve the application.
 	sides, onReplicas := w.scope.sides, job.ID == 0 && w.state.Live == side.Target
 	return func(ctx context.Context) error {
-		if ctx = side.OnReplicas(ctx, onReplicas); sample && t.Kind != plan.AuditKeys {
+		if ctx = side.OnReplicas(ctx, onReplicas); sample {
 			heads, err := side.Heads(ctx, direction.Standby)
 			if err != nil {
 				return err

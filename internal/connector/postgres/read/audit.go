@@ -29,16 +29,14 @@ const (
 // A range's bounds are page numbers, which hold in each partition alike, and in each table that is embedded.
 type audit struct {
 	*Reader
-	onServer func(context.Context, side.Positions, func(*pgxpool.Conn) error) error
+	onServer func(context.Context, func(*pgxpool.Conn) error) error
 }
 
 // Audits implements side.Auditor.
 func (s *Reader) Audits() []side.Reader {
-	audits := []side.Reader{audit{s, s.OnScanServer}}
+	audits := []side.Reader{audit{s, func(ctx context.Context, scan func(*pgxpool.Conn) error) error { return s.OnScanServer(ctx, nil, scan) }}}
 	if !s.Pools.Standbys.Lone() { // small lookups go to the primary, whose libraries may differ
-		audits = append(audits, audit{s, func(ctx context.Context, _ side.Positions, scan func(*pgxpool.Conn) error) error {
-			return s.Pools.Read.AcquireFunc(ctx, scan)
-		}})
+		audits = append(audits, audit{s, s.Pools.Read.AcquireFunc})
 	}
 	return audits
 }
@@ -92,7 +90,7 @@ func (a audit) Scan(ctx context.Context, request side.ScanRequest) (chunk side.C
 	yield.Rest(ctx)
 	r := tables[0]
 	from, to := pagesOf(request.Range)
-	err = a.onServer(ctx, request.AsOf, func(conn *pgxpool.Conn) error {
+	err = a.onServer(ctx, func(conn *pgxpool.Conn) error {
 		end, files, err := Extent(ctx, conn, tables, from)
 		if chunk = (side.Chunk{Last: files == 0}); err != nil || chunk.Last {
 			return err
@@ -101,7 +99,7 @@ func (a audit) Scan(ctx context.Context, request side.ScanRequest) (chunk side.C
 		next := min(from+max(int64(pages)/files, 1), to, end)
 		chunk.Last, chunk.Rest = next == min(to, end), side.Range{From: pageBound(next), To: request.Range.To}
 		chunk.Omitted = int((next - from) * files * pageBytes)
-		run := pageRun{from: from, to: next, slice: max(int64(yield.Rows(ctx, pageBytes, statementBytes(conn, request.MaxBytes)/pageBytes))/files, 1)}
+		run := pageRun{from: from, to: next, slice: max(int64(yield.Rows(ctx, pageBytes, pages))/files, 1)}
 		for _, r = range tables {
 			problem, err := auditRun(ctx, conn, r, tables, run)
 			if problem != "" {

@@ -26,8 +26,5 @@ func (s *Reader) OpenLog(ctx context.Context, request side.LogRequest) (side.Log
 
 // Head implements side.Streamer.
 func (s *Reader) Head(ctx context.Context, _ int) (side.Position, error) {
-	if s.Config.Worker { // Its sweeps ask for each chunk.
-		return s.heads.Head(ctx)
-	}
 	return wal.Head(ctx, s.Pools.Control)
 }

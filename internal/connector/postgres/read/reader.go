@@ -7,14 +7,12 @@ import (
 	"sync/atomic"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/store"
-	"github.com/tidemark/tidemark/internal/connector/postgres/wal"
 )
 
 // Reader reads one database. It may be used from many goroutines.
 type Reader struct {
 	*store.Store
 
-	heads      wal.Ends
 	lockShares sync.Map    // of a table's OID to its lockShare
 	crowded    atomic.Bool // whether the server has run out of room for locks
 
@@ -24,7 +22,7 @@ type Reader struct {
 
 // New returns the Reader of a database.
 func New(db *store.Store) *Reader {
-	return &Reader{Store: db, heads: wal.Ends{Pool: db.Pools.Control}, rowBytes: map[scanKind]int{}}
+	return &Reader{Store: db, rowBytes: map[scanKind]int{}}
 }
 
 // Settle implements side.Reader.

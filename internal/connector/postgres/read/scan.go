@@ -2,7 +2,6 @@ package read
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -29,23 +28,9 @@ const (
 	// standbyStatementBytes is a quarter of what a full chunk asks for. A standby's replay stands still
 	// for as long as a statement has a snapshot that could see a row which the primary has pruned.
 	standbyStatementBytes = 960 << 10
-	// Rows under digestedBytes cost a link too little to be worth the hashing.
-	digestedBytes = 128
 )
 
 var errSurplus = errors.New("the result is far larger than its chunk")
-
-func onStandby(conn *pgxpool.Conn) bool {
-	return conn.Conn().PgConn().ParameterStatus("in_hot_standby") == "on"
-}
-
-// statementBytes is how many of so many bytes one statement should read.
-func statementBytes(conn *pgxpool.Conn, bytes int) int {
-	if onStandby(conn) {
-		return min(bytes, standbyStatementBytes)
-	}
-	return bytes
-}
 
 type scanKind struct {
 	table    string
@@ -127,9 +112,8 @@ type chunker struct {
 	chunk    side.Chunk
 
 	rowBytes, keptBytes, surplusBytes int
-	// digest is set if the rows are digested, and trailer is that of the row being read.
-	digest  *store.Digest
-	trailer []byte
+	// writer is that of the row being read.
+	writer uint32
 }
 
 // asksWriters is false for a family, whose deleted rows leave no trace, and for rows that their index alone can give.
@@ -137,21 +121,14 @@ func (c *chunker) asksWriters() bool {
 	return c.request.Writers && !c.request.Table.Embeds() && len(c.columns.Chosen) > len(c.request.Table.Key)
 }
 
-// asksDigests is false on a primary, whose cores are worth more than its link.
-func (c *chunker) asksDigests(conn *pgxpool.Conn) bool {
-	return c.request.Digests && len(c.request.Hash) == 0 && !c.asksWriters() && onStandby(conn) && (c.rowBytes == 0 || c.rowBytes >= digestedBytes)
-}
-
 func (c *chunker) fill(ctx context.Context, conn *pgxpool.Conn) error {
-	if c.asksDigests(conn) {
-		if c.digest = c.columns.Digest(); c.digest != nil {
-			c.chunk.Digest = c.digest.Of
-		}
-	}
 	for !c.chunk.Last && (c.keptBytes == 0 || c.keptBytes < c.request.MaxBytes*3/4) {
 		limit := probeRows
 		if c.rowBytes > 0 {
-			bytes := statementBytes(conn, (c.request.MaxBytes-c.keptBytes)*15/16)
+			bytes := (c.request.MaxBytes - c.keptBytes) * 15 / 16
+			if conn.Conn().PgConn().ParameterStatus("in_hot_standby") == "on" {
+				bytes = min(bytes, standbyStatementBytes)
+			}
 			limit = yield.Rows(ctx, c.rowBytes, max(1, bytes/c.rowBytes))
 		}
 		if yield.Asked(ctx) {
@@ -198,15 +175,12 @@ func (c *chunker) read(ctx context.Context, conn *pgxpool.Conn, limit int) error
 	if err != nil {
 		return err
 	}
-	rows, trail := fmt.Sprintf("%s AS t WHERE %s ORDER BY %s LIMIT %d", c.columns.SQL, within, store.KeyOrder(c.columns.Relation), limit), func(wire []byte) { c.trailer = wire }
-	switch {
-	case c.digest != nil:
-		q.SQL, q.Trailer = c.digest.Select(rows), trail
-	case c.asksWriters():
-		q.SQL, q.Trailer = "SELECT "+c.columns.ListHashing(c.request.Hash)+", t.xmin FROM "+rows, trail
-	default:
-		q.SQL = "SELECT " + c.columns.ListHashing(c.request.Hash) + " FROM " + rows
+	columns := c.columns.ListHashing(c.request.Hash)
+	if c.asksWriters() {
+		columns, q.Writer = columns+", t.xmin", func(xid uint32) { c.writer = xid }
 	}
+	q.SQL = fmt.Sprintf("SELECT %s FROM %s AS t WHERE %s ORDER BY %s LIMIT %d",
+		columns, c.columns.SQL, within, store.KeyOrder(c.columns.Relation), limit)
 	c.families.Extend(&q)
 	c.chunk.Entries = slices.Grow(c.chunk.Entries, min(limit, 1<<16))
 	result, err := sendScan(ctx, conn.Conn().PgConn(), &q)
@@ -244,9 +218,6 @@ func (c *chunker) take(row record.Row) (err error) {
 		if row, omitted, err = c.columns.CutSizes(row, c.request.Hash); err != nil {
 			return err
 		}
-	} else if c.digest != nil {
-		row, omitted = c.digest.Take(c.arena.Begin(len(row)+len(c.trailer)), row, c.trailer)
-		row = c.arena.Keep(row)
 	}
 	if c.keptBytes > 0 && c.keptBytes >= c.request.MaxBytes {
 		if c.surplusBytes += len(row) + omitted; c.surplusBytes > maxSurplusBytes {
@@ -257,7 +228,7 @@ func (c *chunker) take(row record.Row) (err error) {
 	c.keptBytes += len(row) + omitted
 	c.chunk.Omitted += omitted
 	if c.asksWriters() {
-		c.chunk.Writers = append(c.chunk.Writers, uint64(binary.BigEndian.Uint32(c.trailer)))
+		c.chunk.Writers = append(c.chunk.Writers, uint64(c.writer))
 	}
 	c.chunk.Entries = append(c.chunk.Entries, entryOf(&c.arena, c.request.Table, row, c.request.KeysOnly, c.families))
 	return nil

@@ -14,7 +14,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
-	"github.com/tidemark/tidemark/internal/base/fanout"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 )
 
@@ -36,8 +35,6 @@ type Server struct {
 	system int64
 	// reads counts this process's reads that are under way or waiting there.
 	reads atomic.Int64
-	// Each beat waits for the primary's disk, under one lock for all processes. So reads that end together share one.
-	beats, latestBeats fanout.Shared[int64]
 }
 
 // Await returns once a connection's server has replayed the log up to a place.
@@ -77,7 +74,7 @@ func (s *Server) Ask(ctx context.Context, query string, argument, result any) er
 // Follows returns once a connection's server has replayed something that the primary writes now, which proves that all that has
 // been read there came from the primary. A place in the log does not: one that has forked off has other commits in the same places.
 func (s *Server) Follows(ctx context.Context, conn *pgxpool.Conn, primary state.State) error {
-	beat, err := s.beats.Ask(ctx, primary.Beat)
+	beat, err := primary.Beat(ctx)
 	if err != nil {
 		return err
 	}
@@ -93,10 +90,7 @@ func (s *Server) Follows(ctx context.Context, conn *pgxpool.Conn, primary state.
 	}
 	// A later beat is another process's, or else that of a former primary whose clock was ahead.
 	if err == nil && seen > beat {
-		beat, err = s.latestBeats.Ask(ctx, func(ctx context.Context) (latest int64, err error) {
-			err = primary.Pool.QueryRow(ctx, state.LatestBeat).Scan(&latest)
-			return latest, err
-		})
+		err = primary.Pool.QueryRow(ctx, state.LatestBeat).Scan(&beat)
 	}
 	if err == nil && seen > beat {
 		return errStranger

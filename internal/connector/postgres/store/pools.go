@@ -48,7 +48,6 @@ type Pools struct {
 	Control, Read, scan, Replay, Gateway *pgxpool.Pool
 	Primary                              *primary.Finder
 	Standbys                             *standby.Finder
-	Ends                                 *wal.Ends // over Read
 	primaryTurns                         *scanTurns
 	standbyTurns                         sync.Map // of *standby.Server to *scanTurns
 	// unconfined has the name of each table whose functions replay runs with its own rights.
@@ -193,7 +192,7 @@ func openPools(ctx context.Context, migration side.Config) (*Pools, error) {
 		Gateway:    open(asStrictAs(asApplication(config, migration, known), migration.AppUsers), GatewayConnections, gatewaySettings),
 		describing: semaphore.NewWeighted(1),
 	}
-	p.Ends, p.primaryTurns = &wal.Ends{Pool: p.Read}, newScanTurns(p.Read, p.scan)
+	p.primaryTurns = newScanTurns(p.Read, p.scan)
 	var listErr error
 	p.Standbys, listErr = standby.NewFinder(p.Control, bulk, standbys)
 	if err = errors.Join(err, listErr); err != nil {

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -39,8 +40,8 @@ type Query struct {
 	// may keep. A query without them has its result dropped.
 	Returns Projection
 	Take    func(record.Row) error
-	// Trailer, if set, is given the binary value that follows each row's columns. That lasts until Take has returned.
-	Trailer func(wire []byte)
+	// Writer, if set, is given the xmin that follows each row's columns.
+	Writer func(xid uint32)
 	// families, if set, describes the result instead, and makes one row of each family.
 	families *Families
 	// Table, if set, is named in an error that will not pass.
@@ -220,7 +221,7 @@ func (q *Query) Formats() []int16 {
 	if q.families != nil {
 		return q.families.formats()
 	}
-	if q.Trailer != nil {
+	if q.Writer != nil {
 		return append(q.Returns.formats(), value.BinaryFormat)
 	}
 	return q.Returns.formats()
@@ -234,8 +235,8 @@ func (q *Query) Read(result *pgconn.ResultReader, arena *value.Arena) error {
 		return catalog.ErrChanged
 	}
 	for q.Take != nil && result.NextRow() {
-		if q.Trailer != nil {
-			q.Trailer(result.Values()[len(q.Returns.Chosen)])
+		if q.Writer != nil {
+			q.Writer(binary.BigEndian.Uint32(result.Values()[len(q.Returns.Chosen)]))
 		}
 		row, err := q.Returns.decode(arena, result.Values())
 		if err == nil {

@@ -34,7 +34,7 @@ func (s *Store) onStandby(ctx context.Context, asOf side.Positions, scan func(*p
 		return false, nil
 	}
 	if len(asOf) == 0 {
-		head, err := s.Pools.Ends.Head(ctx)
+		head, err := wal.Head(ctx, s.Pools.Read)
 		if err != nil {
 			return false, err
 		}
@@ -121,7 +121,7 @@ func (s *Store) WriteKept(ctx context.Context, write func() (stored bool)) error
 	var heirs string
 	err = s.Pools.Replay.QueryRow(ctx, "SELECT pg_catalog.concat(pg_catalog.current_setting('synchronized_standby_slots', true))").Scan(&heirs)
 	if err == nil && heirs != "" {
-		_, err = s.Pools.Ends.Kept(ctx, term)
+		_, err = wal.Kept(ctx, term, s.Pools.Read)
 	}
 	return cmp.Or(err, context.Cause(term))
 }
@@ -136,6 +136,6 @@ func (s *Store) ReadKept(ctx context.Context, read func() error) (side.Positions
 	if err != nil {
 		return nil, err
 	}
-	high, err := s.Pools.Ends.Kept(ctx, term)
+	high, err := wal.Kept(ctx, term, s.Pools.Read)
 	return side.Positions{0: high}, err
 }

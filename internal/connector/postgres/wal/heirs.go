@@ -6,7 +6,6 @@ import (
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgxpool"
 
-	"github.com/tidemark/tidemark/internal/base/fanout"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -17,43 +16,14 @@ import (
 // Kept ends a read that was begun within a primary's term. It returns a position after every
 // commit that the read may have seen, once the heirs have that too, and fails if one is gone that the log waits for.
 func Kept(ctx, term context.Context, pool *pgxpool.Pool) (side.Position, error) {
-	return (&Ends{Pool: pool}).Kept(ctx, term)
-}
-
-// Ends is for many callers at once. Each answer waits for the primary's disk, so those who ask together share one.
-type Ends struct {
-	Pool *pgxpool.Pool
-	next fanout.Shared[logsEnd]
-}
-
-type logsEnd struct {
-	place     pglogrepl.LSN
-	failsOver bool
-}
-
-func (e *Ends) ask(ctx context.Context) (logsEnd, error) {
-	return e.next.Ask(ctx, func(ctx context.Context) (end logsEnd, err error) {
-		end.place, end.failsOver, err = logEnd(ctx, e.Pool)
-		return end, err
-	})
-}
-
-// Head is the function Head.
-func (e *Ends) Head(ctx context.Context) (side.Position, error) {
-	end, err := e.ask(ctx)
-	return Before(end.place), err
-}
-
-// Kept is the function Kept.
-func (e *Ends) Kept(ctx, term context.Context) (side.Position, error) {
-	end, err := e.ask(ctx)
-	if err == nil && end.failsOver {
-		err = state.Poll(ctx, visibilityPollGap, func() (bool, error) { return Slot{Pool: e.Pool}.inherited(ctx, end.place) })
+	end, failsOver, err := logEnd(ctx, pool)
+	if err == nil && failsOver {
+		err = state.Poll(ctx, visibilityPollGap, func() (bool, error) { return Slot{Pool: pool}.inherited(ctx, end) })
 	}
 	if err == nil { // Another primary's position says nothing of the read.
 		err = context.Cause(term)
 	}
-	return Before(end.place), err
+	return Before(end), err
 }
 
 // inherited reports whether the heirs have the log up to a place, but for those that the slot's reader passes.

@@ -18,8 +18,6 @@ const (
 	smallPerSlot = 3
 	// tinyPerSlot of them do if they have at most tinyBytes, since such a task does little but wait for its watermark and its orders.
 	tinyPerSlot, tinyBytes = 12, 256 << 10
-	// So many sweeps of small tables count as a tiny task while they wait for replay, since they hold only their suspects.
-	waitingPerTiny = 4
 )
 
 type task struct {
@@ -252,20 +250,15 @@ func (b *Board) scans() (running map[int]int, most int) {
 
 // taken counts the worker's tasks in tiny ones.
 func (w *worker) taken() (tiny int) {
-	sweeps := 0
 	for _, t := range w.tasks {
-		if t.waiting && t.Small && t.Kind != plan.CopyRows {
-			sweeps++
-		} else {
-			tiny += t.weight()
-		}
+		tiny += t.weight()
 	}
-	return tiny + sweeps/waitingPerTiny
+	return tiny
 }
 
 func (t *task) weight() int {
 	switch {
-	case t.waiting, t.Small && t.Kind == plan.AuditKeys:
+	case t.waiting:
 		return 1
 	case !t.Small:
 		return tinyPerSlot

@@ -1,7 +1,6 @@
 package schedule_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -33,31 +32,6 @@ func TestATaskThatOnlyWaitsLeavesItsSlotAndIsNotSplit(t *testing.T) {
 		}
 		if orders, _ := b.Heartbeat(report); len(orders.Tasks) != 2 || orders.Tasks[0].Shed > 0 || orders.Tasks[1].Shed == 0 || b.Done(copyJob.ID) {
 			t.Errorf("with slots to spare, the orders are %+v", orders.Tasks)
-		}
-	})
-}
-
-func TestSweepsOfHundredsOfSmallTablesWaitForReplayTogether(t *testing.T) {
-	story(t, func(t *testing.T, b board) {
-		job, now := plan.Job{ID: 2, Kind: plan.Sweep}, b.Situation
-		state := *now.State
-		state.Jobs, now.State, now.Revision = []plan.Job{job}, &state, now.Revision+1
-		b.Follow(now)
-		b.Plan(job, nil, slices.Repeat([]plan.Task{{Kind: plan.SweepRange, Table: now.Sides.Tables[0].Name, Small: true, Bytes: 2 << 20}}, 900))
-		time.Sleep(time.Minute)
-		report := api.Report{Worker: "a", Slots: 8, Migration: "m"}
-		for range 100 {
-			orders, _ := b.Heartbeat(report)
-			if reading := len(orders.Tasks) - len(report.Tasks); reading > 3*report.Slots {
-				t.Fatalf("%d tables are read at once", reading)
-			}
-			report.Tasks = nil
-			for _, order := range orders.Tasks {
-				report.Tasks = append(report.Tasks, api.TaskReport{ID: order.Task.ID, Claim: order.Claim, Run: 1, Waiting: true})
-			}
-		}
-		if waiting := len(report.Tasks); waiting < 380 || waiting > 400 {
-			t.Errorf("%d tasks wait on one worker", waiting)
 		}
 	})
 }
