@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -81,10 +83,11 @@ func (l *load) keepPace(ctx context.Context, due time.Time, period time.Duration
 	for retry.Sleep(ctx, time.Until(due)) == nil && ctx.Err() == nil {
 		due = due.Add(max(time.Since(due)-mostDebt, 0))
 		batches := min(time.Since(due)/period+1, mostBatches)
-		if n := int(batches) * size; write(n) == nil {
-			l.written.Add(int64(n))
-		} else {
-			l.failed.Add(int64(n))
+		n := int64(batches) * int64(size)
+		if err := write(int(n)); err == nil {
+			l.written.Add(n)
+		} else if l.failed.Add(n) == n {
+			fmt.Fprintln(os.Stderr, time.Now().Format("15:04:05.0"), "the load's first failure:", err)
 		}
 		due = due.Add(batches * period)
 	}
