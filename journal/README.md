@@ -1,7 +1,7 @@
 # Journal
 
 Each entry is one [design decision](#design-decisions), with the options, their numbers and the choice, or one [bug](#bugs). An entry tells of its own time, and [the manual](../README.md) of today's product.
-To see where the speed stands, begin with [the peak on separate machines](the-peak-on-separate-machines.md). Some entries were written of commit `19f48e5a`, before [it was merged](merging-the-work-that-was-set-aside.md).
+To see where the speed stands, begin with [the peak once more](the-peak-once-more.md). Some entries were written of commit `19f48e5a`, before [it was merged](merging-the-work-that-was-set-aside.md).
 
 ## Design decisions
 
@@ -121,6 +121,7 @@ To see where the speed stands, begin with [the peak on separate machines](the-pe
 - [The slowest writes wait for a disk that has slowed, and three cures showed nothing](what-the-slowest-writes-wait-for.md)
 - [Short dips find the harm that noise hides](harm-that-noise-hides.md)
 - [A busy built-in source is read as fast as its idle time and its fastest copy allow](what-an-idle-reader-can-send.md)
+- [The peak's slow run is the first count of p99, and it is not fixed](the-slow-run-of-the-peak.md)
 
 ### The gateway
 

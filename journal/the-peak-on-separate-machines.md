@@ -1,5 +1,7 @@
 # The peak on separate machines
 
+[The fourth table](the-peak-once-more.md) is of a later build.
+
 ## The questions
 
 [The last runs](where-the-time-goes.md) left three questions. One machine cannot answer them: [work on its other cores](what-slows-the-primary.md) alone quadruples PostgreSQL's p99, and it has too few cores for three members a shard at the peak.

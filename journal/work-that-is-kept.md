@@ -22,3 +22,4 @@ These are tools, and are not fit for the product.
 | 5c5a2af6 | The builds with which [the primary's p99](what-slows-the-primary.md) was timed |
 | c3b6cd40 | The harness that timed [the sweep's digests](a-sweep-of-digests.md) |
 | 4ffe0402 | A backlog over many tables, which timed [the size of a batch](the-size-of-a-batch.md) |
+| cf072e35, 8a39b761 | The builds that traced [the peak's slow run](the-slow-run-of-the-peak.md) |
