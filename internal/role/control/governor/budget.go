@@ -24,6 +24,7 @@ type tickOfWork struct {
 	bytes int64
 	took  time.Duration
 	nodes int
+	workers int
 	live  side.Role
 	// outside says that there is no migration.
 	outside bool
@@ -87,6 +88,7 @@ func (b *budget) step(t tickOfWork) {
 			b.gauges[kind].HearUndisturbed(counts)
 		}
 	}
+	b.controller.Diag(t.Observation, b.decision, b.perShare(t.nodes), t.workers, before, before)
 }
 
 func (b *budget) full(t tickOfWork) bool {

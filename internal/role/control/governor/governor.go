@@ -173,7 +173,7 @@ func (g *Governor) step(state *plan.State, demand schedule.Demand, replication s
 	g.scrubbed.add(scrubbed, elapsed)
 	g.load.count(state, latency.Total(g.traffic.Reads)+latency.Total(g.traffic.Writes), replication.Replay.Changes, elapsed)
 	t := tickOfWork{
-		Observation: throttle.Observation{Probed: g.load.bypassed, Working: demand.Busy}, elapsed: elapsed, nodes: demand.Nodes,
+		Observation: throttle.Observation{Probed: g.load.bypassed, Working: demand.Busy}, elapsed: elapsed, nodes: demand.Nodes, workers: demand.Workers,
 		requests: [...]latency.Counts{g.traffic.Reads, g.traffic.Writes}, bytes: read, took: time.Duration(g.taskTime.Swap(0)),
 		outside: state.Stage == plan.None || state.Stage == plan.Ended,
 	}
