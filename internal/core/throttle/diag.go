@@ -27,13 +27,16 @@ func (c Controller) Diag(o Observation, d Decision, perShare float64, workers in
 	if c.trials.orders() {
 		dg.dip++
 	}
+	if o.MaxGrowth == 0 {
+		dg.full += 100
+	}
 	if o.Full {
 		dg.full++
 	}
 	if o.Tail > 0 {
 		dg.tail = o.Tail
 	}
-	const k = 13
+	const k = 17
 	if dg.n%k != 0 {
 		return
 	}
@@ -43,9 +46,9 @@ func (c Controller) Diag(o Observation, d Decision, perShare float64, workers in
 	}
 	defer f.Close()
 	if dg.n == k {
-		fmt.Fprintf(f, "probed %v before %.1f %.1f\n", o.Probed, before[0]*1e3, before[1]*1e3)
+		fmt.Fprintf(f, "probed %v before %.2f %.1f\n", o.Probed, before[0]*1e3, before[1]*1e3)
 	}
-	fmt.Fprintf(f, "%d s%.2g u%.2g M%.0f w%d|%.0f %.0f j%.0f|t%.1f c%.2g f%.2g x%.1f|C%.2g T%.2g|S%d D%d F%d\n", dg.n/5, dg.share/k, dg.used/k, perShare/1e6, workers,
-		dg.w0/k*1e5, dg.w1/k*1e5, 100*max(c.queues[0].jitter, c.queues[1].jitter), dg.tail, c.tail.ceiling, c.tail.from, math.Exp(c.tail.excused), c.ceiling, c.trials.ceiling, dg.snd, dg.dip, dg.full)
+	fmt.Fprintf(f, "%d s%.2g u%.2g M%.0f w%d|%.0f %.2f j%.0f|t%.2f c%.2g f%.2g x%.2f|C%.2g T%.2g|S%d D%d F%d\n", dg.n/5, dg.share/k, dg.used/k, perShare/1e6, workers,
+		dg.w0/k*1e5, before[1], 100*max(c.queues[0].jitter, c.queues[1].jitter), dg.tail, c.tail.ceiling, c.tail.from, math.Exp(c.tail.excused), c.ceiling, c.trials.ceiling, dg.snd, dg.dip, dg.full)
 	dg.snd, dg.full, dg.dip, dg.used, dg.tail, dg.w0, dg.w1, dg.share = 0, 0, 0, 0, 0, 0, 0, 0
 }

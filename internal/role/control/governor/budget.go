@@ -88,7 +88,7 @@ func (b *budget) step(t tickOfWork) {
 			b.gauges[kind].HearUndisturbed(counts)
 		}
 	}
-	b.controller.Diag(t.Observation, b.decision, b.perShare(t.nodes), t.workers, before, before)
+	b.controller.Diag(t.Observation, b.decision, b.perShare(t.nodes), t.workers, before, [2]float64{before[0], t.statements})
 }
 
 func (b *budget) full(t tickOfWork) bool {

@@ -2,6 +2,8 @@ package governor
 
 import (
 	"context"
+"fmt"
+"os"
 
 	"github.com/tidemark/tidemark/internal/base/latency"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -35,8 +37,9 @@ func ProbeIfBusy(ctx context.Context, prober side.Prober) float64 {
 		}
 		statements += activity.Statements
 	}
-	if statements < lightStatements*outsetSamples {
-		return 0
+	if f, err := os.OpenFile("/var/tmp/brake.trace", os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o666); err == nil {
+		fmt.Fprintln(f, "outset", statements)
+		f.Close()
 	}
 	var times latency.Histogram
 	for range outsetTicks {
