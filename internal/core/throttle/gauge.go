@@ -14,7 +14,7 @@ const (
 	// An application's request is taken to last probeShortfall longer than a probe, which does no work.
 	probeShortfall = time.Millisecond
 	// A count of p99 takes tailRequests, and at least tailTime.
-	tailRequests, tailTime = 10_000, 5 * time.Second
+	tailRequests, tailTime = 2_000, 5 * time.Second
 
 	recentMemory, baselineMemory = 2 * time.Second, 6 * time.Second
 )
