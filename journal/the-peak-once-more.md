@@ -14,7 +14,7 @@ The figures to beat are from eight shards of three on 32 machines, so that is th
 
 ## The answers
 
-1. **The peak is verified in 141 to 149 s,** where v0.7.0 took @OLD@ on the same machines, and 176 to 191 s on others. The goal was 98 s. It is missed.
+1. **The peak is verified in 141 to 149 s,** where v0.7.0 took 188 on the same machines, and 176 to 191 s on others. The goal was 98 s. It is missed.
 2. **The mixed load is verified as fast,** in 136 s. But once MongoDB is live it serves under half of that load, and the rollback waited for 66 s.
 3. **After the two kills the lag is under 1 s in 46 s,** where it took 80. The goal was 20.
 4. We had no time for two shards.
@@ -32,12 +32,14 @@ The machines, the servers' settings and the command are those of [the last table
 | 5 | a021de02, `peak-large-mixed` | 9, 92, 35 | **136** | 9.9, 0.9, 0.7 | 1.08, 1.68 | Equal |
 | 6 | a021de02, with the kills once ready | 9, 94, 46 | **149** | 6.5, 0.6 | | Not compared |
 | 7 | a021de02, with 15 GB of cache and `hot_standby_feedback` | 23, 81, 39 | 143 | | | Not compared |
-| 8 | v0.7.0 | @OLDROW@ | | Not compared |
+| 8 | v0.7.0 | 9, 100, 80 | 188 | At most 9.4, 6.9 | | Not compared |
 
 Runs were ended early to make room for the next. In those that were not compared, Tidemark's own proof showed no mismatch.
 Run 7 says little: PostgreSQL served only 64,000 writes a second, in the control too. We do not know whether the feedback or the host did that.
 
-**The first run was the useful one.** Every change had passed the whole suite, and on one machine each had timed the same as its parent. Together they stalled the peak, through a chance that needs a busy MongoDB and many shards.
+Most of the gain over v0.7.0 is the sweep's. Its changes were [timed apart](a-sweep-of-digests.md) only on one machine, and the copy's showed no gain there.
+
+**The first run was the useful one.** The changes had been through the whole suite, and one machine had shown nothing of this. Together they stalled the peak, through a chance that needs a busy MongoDB and many shards.
 
 **The limit is now 31 s,** since the sweep's digests take a quarter of the standby's link. So the runs take 4.6 to 4.8 times their limit, and about three times the old one of 49 s.
 
