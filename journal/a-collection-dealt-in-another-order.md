@@ -22,6 +22,8 @@ We first blamed the larger batches alone, and then the balancer, which had moved
 
 The two parts were not timed apart, and the second may not have had to act.
 
-**The test** is `TestPlacement/AMisdealtStagingIsMadeAgain`, which has two chunks trade shards first. `StagingIsGivenUp` now expects a wipe to leave exactly the next generation's collection, where it expected none.
+**The test** is `TestPlacement/AMisdealtStagingIsMadeAgain`, which has two chunks trade shards first.
+
+**A fault in the fix.** At first every wipe made the next staging collection. But `leave` wipes too, and so left an empty one behind, which `TestStagedCopyOutlastsWritesKillsAndChanges` found. Now the copy asks for it, at the same moment. The peak was timed with the first form.
 
 **What is left.** A table that is not staged, and the notes' collection, are not checked. They are made at the start.

@@ -24,3 +24,5 @@ If the table was locked meanwhile, the workers only logged a warning, and `statu
 The reads count their waits for the source's commits as time on the source, which errs towards a lower budget. Neither was timed.
 
 **Tests.** `TestRowsThatChangedInAStagedCopyAreReadAgainWithinMaxRate` was the known bug's, and now also locks the table. `TestNotedKeysAreReadWithinTheBudget` and `TestAReadOfNotedKeysThatFailsIsReportedUntilItSucceeds` run on a simulated clock.
+
+**Open.** `TestCopyOfATableThatGrowsFasterEnds` passed once with this change, and failed once: its copy had not ended in a minute. It was at 99%, and read at its cap of 100 kB/s. We infer that it was reading again the rows that the test had inserted during the load, about three times as fast as the cap. That work is finite, but the progress does not show it. The test is unchanged.

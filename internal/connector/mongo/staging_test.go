@@ -139,10 +139,10 @@ func misdealtStagingIsMadeAgain(t *testing.T, c *mongotest.Cluster) {
 		f.ok(err)
 		run("moveChunk", f.side.Namespace(name), "find", store.Doc("_id", placement.Samples(len(c.Sets))[from]), "to", shard)
 	}
-	for _, step := range []side.GateStep{side.GateWiped, side.GateOpen} {
-		f.ok(f.side.MoveGates(f.ctx, 0, f.config.Tables, side.Gate{Generation: 2, Step: step}))
-		f.require(slices.Equal(f.stagingNames(), []string{name}), "the staging collections are %q", f.stagingNames())
-	}
+	f.ok(f.side.MoveGates(f.ctx, 0, f.config.Tables, side.Gate{Generation: 2, Step: side.GateWiped}))
+	f.ok(f.side.Stage(f.ctx, f.config.Tables, 2))
+	f.ok(f.side.MoveGates(f.ctx, 0, f.config.Tables, side.Gate{Generation: 2, Step: side.GateOpen}))
+	f.require(slices.Equal(f.stagingNames(), []string{name}), "the staging collections are %q", f.stagingNames())
 	f.ok(f.side.Land(f.ctx, f.config.Tables))
 	for shard := range c.Sets {
 		guards, filter := f.side.Guards.On(shard)
@@ -260,8 +260,7 @@ func stagingIsGivenUp(t *testing.T, c *mongotest.Cluster) {
 	wantHalt(f.side.RenameStaging(f.ctx, f.side.CollectionOf(f.table), resharded))
 	f.ok(move(2, side.GateWiped))
 	left, err := f.admin.Collection(f.side.NotesName()).CountDocuments(f.ctx, store.Doc())
-	next := f.side.StagingPrefix() + store.Staging{Table: f.table.Name, Generation: 2}.Label()
-	f.require(err == nil && left == 0 && slices.Equal(f.stagingNames(), []string{next}), "a wipe has left %d pages and %q: %v", left, f.stagingNames(), err)
+	f.require(err == nil && left == 0 && len(f.stagingNames()) == 0, "a wipe has left %d pages and %q: %v", left, f.stagingNames(), err)
 	f.ok(move(2, side.GateOpen))
 	f.require(errors.Is(f.side.RenameStaging(f.ctx, f.side.CollectionOf(f.table), v.Staged[0]), store.ErrGateMoved), "a late rename did not find itself late")
 

@@ -18,6 +18,8 @@ type Stager interface {
 	// Notes returns some of a lane's notes of a table that has landed, with about most keys, from the pages whose names are greater than after.
 	// It has no Pages if none are left there.
 	Notes(ctx context.Context, lane Lane, t *record.Table, after string, most int) (Notes, error)
+	// Stage readies wiped tables for their loads, which the opening of their gates would otherwise do.
+	Stage(ctx context.Context, tables []*record.Table, generation uint64) error
 	// BoundNotes lands those of the tables that have more notes than their placement allows. Their copy goes on.
 	BoundNotes(ctx context.Context, tables []*record.Table) error
 	// NotesDue counts the notes of a table that has landed.

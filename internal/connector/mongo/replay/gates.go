@@ -43,11 +43,8 @@ func (s *Receiver) MoveGates(ctx context.Context, _ int, tables []*record.Table,
 	}
 	done := started
 	done.Done = true
-	if _, err = s.setGates(ctx, tables, done); err != nil || to.Step == side.GateOpen {
+	if _, err = s.setGates(ctx, tables, done); err != nil || to.Step < side.GateClosed {
 		return err
-	}
-	if to.Step == side.GateWiped { // At their turns this would take seconds, behind the small tables' collections.
-		return s.stage(ctx, s.mayBeStaged(tables), started.Generation)
 	}
 	// Lanes keep their view until a barrier, and would go on taking the care that only a copy needs.
 	if err := s.Barrier(ctx, store.AbandonedAfter); err != nil || to.Step == side.GateClean {

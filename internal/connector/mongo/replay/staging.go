@@ -81,6 +81,11 @@ func (s *Receiver) unstage(ctx context.Context, tables []*record.Table, generati
 	return s.forget(ctx, stale)
 }
 
+// Stage implements side.Stager.
+func (s *Receiver) Stage(ctx context.Context, tables []*record.Table, generation uint64) error {
+	return s.stage(ctx, s.mayBeStaged(tables), int64(generation))
+}
+
 // stage comes before the tables' gates open. A lane thus goes from passing over their changes straight to noting them.
 func (s *Receiver) stage(ctx context.Context, tables []*record.Table, generation int64) error {
 	if len(tables) == 0 {

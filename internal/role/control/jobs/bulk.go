@@ -62,6 +62,12 @@ func (r *Runner) copy(ctx context.Context, now schedule.Situation, job plan.Job,
 		if err := moveGatesOf(ctx, now, job, first, side.GateWiped); err != nil {
 			return err
 		}
+		// At their turns this would take seconds, behind the small tables' collections.
+		if staged := stagedAmong(now, first); len(staged) > 0 {
+			if err := now.Direction.Standby.As.Arranger.Stage(ctx, staged, job.ID); err != nil {
+				return plan.Blame(err, false, 0)
+			}
+		}
 		steps.Begin(awaitingRanges)
 		return r.term.Decide(ctx, now, migration.CopyWiped{ID: job.ID})
 	})
