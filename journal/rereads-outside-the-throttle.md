@@ -26,3 +26,5 @@ The reads count their waits for the source's commits as time on the source, whic
 **Tests.** `TestRowsThatChangedInAStagedCopyAreReadAgainWithinMaxRate` was the known bug's, and now also locks the table. `TestNotedKeysAreReadWithinTheBudget` and `TestAReadOfNotedKeysThatFailsIsReportedUntilItSucceeds` run on a simulated clock.
 
 **Open.** `TestCopyOfATableThatGrowsFasterEnds` passed once with this change, and failed once: its copy had not ended in a minute. It was at 99%, and read at its cap of 100 kB/s. We infer that it was reading again the rows that the test had inserted during the load, about three times as fast as the cap. That work is finite, but the progress does not show it. The test is unchanged.
+
+**Also open.** The case that first showed the bug passed with this change. On f0676d39 it failed, in one run: the source gave 205,840 rows in 20 s of a hold, where it had given 650,000 before the change. We have not looked for the cause.
